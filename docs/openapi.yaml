@@ -883,7 +883,14 @@ components:
         consistency:
           type: object
           additionalProperties: false
-          properties: {level: {enum: [strong, eventual]}, max_staleness_seconds: {type: integer, minimum: 0}}
+          properties:
+            level: {enum: [strong, eventual], default: strong}
+            max_staleness_seconds:
+              description: Only with `eventual`. The query can miss the writes of this many seconds
+              type: integer
+              minimum: 0
+              maximum: 60
+              default: 10
         distance_metric: {$ref: "#/components/schemas/Metric"}
         recall_target: {type: number, exclusiveMinimum: 0, maximum: 1}
         snapshot: {type: string, description: Reads this snapshot instead of the current version}

@@ -29,6 +29,7 @@ REQUIRED_COUNTS = [
     "checked: search with limit.per",
     "checked: search with max_distance",
     "checked: multi-query",
+    "checked: eventual query",
     "checked: export",
     "checked: named snapshot",
     "response: restore, ok",

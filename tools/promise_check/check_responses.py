@@ -30,11 +30,11 @@ class VersionTimeline:
         return self.maxima[bisect.bisect_left(self.end_times, time)]
 
     def find_earliest_requested(self, time: float) -> float:
-        """Returns the least version in a response to a request that started after `time`."""
+        """Returns the least version in a response to a request that must reflect the state after `time`."""
         versions = (
             version
             for event, version in self.reports
-            if event.start > time and not event.reads_named_snapshot
+            if event.start - event.max_staleness_seconds > time and not event.reads_named_snapshot
         )
         return min(versions, default=math.inf)
 
@@ -73,7 +73,13 @@ def check_version_order(events: list[Event], timeline: VersionTimeline, report: 
     for event in events:
         if event.status != 200 or event.kind not in ("write", "import", "restore", "hold", *READ_KINDS):
             continue
-        minimum = timeline.get_latest_reported(event.start) + (event.kind not in ("hold", *READ_KINDS))
+        minimum = timeline.get_latest_reported(event.start - event.max_staleness_seconds)
+        minimum += event.kind not in ("hold", *READ_KINDS)
+        if event.max_staleness_seconds and event.version is not None:
+            report.counts["checked: eventual query"] += 1
+            report.counts["stale eventual queries"] += event.version < timeline.get_latest_reported(
+                event.start
+            )
         if event.reads_named_snapshot:
             report.counts["checked: named snapshot"] += 1
             if event.version != held_versions[event.request["snapshot"]]:
@@ -89,7 +95,9 @@ def check_reproducibility(events: list[Event], report: Report) -> None:
     for event in events:
         if event.kind != "query" or event.version is None:
             continue
-        request = {name: value for name, value in event.request.items() if name != "snapshot"}
+        request = {
+            name: value for name, value in event.request.items() if name not in ("snapshot", "consistency")
+        }
         first = first_events.setdefault((event.version, json.dumps(request)), event)
         report.counts["equal requests at equal versions on different nodes"] += first.port != event.port
         if any(

@@ -40,6 +40,11 @@ class Event:
     def reads_named_snapshot(self) -> bool:
         return "snapshot" in self.request
 
+    @property
+    def max_staleness_seconds(self) -> float:
+        consistency = self.request.get("consistency", {})
+        return consistency.get("max_staleness_seconds", 10) if consistency.get("level") == "eventual" else 0
+
     def describe(self) -> str:
         return f"{self.kind} on {self.namespace} at port {self.port}, t={self.start:.3f}, v={self.version}"
 

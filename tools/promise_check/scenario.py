@@ -78,7 +78,9 @@ class Scenario:
 
     def run_clients(self, duration_seconds: float) -> None:
         steps: list[Step] = [self.lifecycle.run_lifecycle, self.lifecycle.run_full_scan]
+        steps += [partial(self.lifecycle.run_eventual_query, is_full_scan=True)]
         for workload in self.workloads:
+            steps += [workload.run_eventual_query]
             steps += [partial(workload.run_write, owner=owner) for owner in range(WRITER_COUNT)]
             steps += [workload.run_query] * QUERY_CLIENT_COUNT + [workload.run_review_query] * 2
             steps += [

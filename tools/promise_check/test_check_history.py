@@ -29,6 +29,10 @@ def build_hits(*hits: tuple[int, float]) -> Json:
     return {"rows": [{"id": row_id, "$dist": distance} for row_id, distance in hits]}
 
 
+def build_consistency(max_staleness_seconds: int) -> Json:
+    return {"consistency": {"level": "eventual", "max_staleness_seconds": max_staleness_seconds}}
+
+
 def build_history() -> History:
     """Sequential requests on one-dimensional rows. An entry has a kind, a request, a version and a response."""
     filter_delete = {"delete_by_filter": ["serial", "Eq", 3], "return_affected_ids": True}
@@ -47,6 +51,7 @@ def build_history() -> History:
         "overwrite": ("write", build_write([build_row(2, 6), build_row(5, 5)]), 3, {}),
         "filter_delete": ("write", build_write([build_row(7, 7)], **filter_delete), 4, deletion),
         "count": ("query", {"aggregate_by": {"count": ["Count"]}}, 4, {"aggregations": {"count": 4}}),
+        "eventual": ("query", SEARCH | build_consistency(4), 2, build_hits((2, 4), (3, 9))),
         "export": ("export", {}, 5, {"rows": exported_rows}),
         "versions": (
             "versions",
@@ -120,6 +125,10 @@ CORRUPTIONS: dict[str, tuple[str, Callable[[History], object]]] = {
     "named snapshot gives the current version": (
         "version order",
         replace_response("held", build_hits((8, 64), (10, 100)) | {"index_version": 9}),
+    ),
+    "eventual query exceeds its bound": (
+        "version order",
+        lambda history: history["eventual"].request.update(build_consistency(2)),
     ),
     "restore keeps a later row": ("snapshots", replace_response("restored", build_hits((8, 64), (10, 100)))),
     "truncated answer": ("snapshots", replace_response("before_commit", build_hits((1, 1)))),

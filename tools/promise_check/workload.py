@@ -111,6 +111,12 @@ class Workload:
         body = self.generator.generate_query(random.Random(request_seed))
         self.client.call("query", "POST", "v2/query", body)
 
+    def run_eventual_query(self, source: random.Random, is_full_scan: bool = False) -> None:
+        body = {"top_k": 10000, **ALL_FIELDS} if is_full_scan else self.generator.generate_query(source)
+        bound = source.choice([{}, {"max_staleness_seconds": 1}, {"max_staleness_seconds": 1}])
+        self.client.call("query", "POST", "v2/query", body | {"consistency": {"level": "eventual"} | bound})
+        time.sleep(source.uniform(0, 0.2))
+
     def run_review_query(self, source: random.Random) -> None:
         request_seed = f"{self.seed} {int(time.monotonic() * 10)}"
         body = self.generator.generate_review_request(random.Random(request_seed))
@@ -215,7 +221,7 @@ class Workload:
         time.sleep(source.uniform(4, 8))
 
     def run_lifecycle(self, source: random.Random) -> None:
-        """Fills the namespace, and deletes it. Its only reads are `run_full_scan`."""
+        """Fills the namespace, and deletes it. Its only reads are full scans."""
         for _ in range(source.randint(1, 12)):
             self.client.call(
                 "write", "POST", "v2", self.generator.generate_write(source, source.sample(range(60), 9))

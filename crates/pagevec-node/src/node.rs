@@ -1,6 +1,7 @@
 //! One pagevec process: its life cycle, and the operations that it delegates to its components.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagevec_catalog::WriteIdentity;
 use pagevec_cluster::{Cluster, Member, Transport};
@@ -186,6 +187,17 @@ impl Node {
     ) -> Result<BatchOutcome> {
         let batch = ReadBatch { requests, version: ReadVersion::Current };
         self.execute_batch(scope, batch, &mut self.admit_query(scope)?, quota).await
+    }
+
+    /// Like [`Self::read_batch`], but the version can lack the writes of the last `max_staleness`.
+    pub async fn read_recent_version(
+        &self,
+        scope: &Scope,
+        requests: &[ReadRequest],
+        max_staleness: Duration,
+    ) -> Result<BatchOutcome> {
+        let batch = ReadBatch { requests, version: ReadVersion::Recent { max_staleness } };
+        self.execute_batch(scope, batch, &mut self.admit_query(scope)?, &ReadQuota::default()).await
     }
 
     /// Like [`Self::read_batch`], for the version of `snapshot`.

@@ -16,6 +16,7 @@ mod stored_overlay;
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -25,6 +26,7 @@ use pagevec_serving::state::{
     Head, Manifest, find_import, get_log_index_extent, list_committed_imports, list_copies,
 };
 use pagevec_storage::{Environment, StoreError, unseal};
+use tokio::time::Instant;
 
 pub use self::calls::{Attribution, Call, Mutation, RowCounts, Success, get_row_counts};
 use self::erasure::ErasureModel;
@@ -84,6 +86,8 @@ pub struct NamespaceModel {
     pub head_length: usize,
     /// Starts at version 1. A recovery skips versions.
     versions: BTreeMap<u64, Version>,
+    /// The time at which each version was committed, oldest first.
+    commit_times: Vec<(Instant, u64)>,
     /// The artifacts that `head` references.
     pub referenced_ids: BTreeSet<ArtifactId>,
     /// The artifacts of which an object was deleted.
@@ -113,6 +117,11 @@ impl NamespaceModel {
             self.head.version
         );
         self.versions.range(..=version).next_back().map(|(_, content)| content.clone()).unwrap_or_default()
+    }
+
+    /// Returns the version that was current `age` ago.
+    pub fn find_past_version(&self, age: Duration) -> u64 {
+        self.commit_times.iter().rfind(|(time, _)| time.elapsed() >= age).map_or(0, |(_, version)| *version)
     }
 
     /// Returns `first_version` and the later versions.
@@ -334,6 +343,7 @@ impl Model {
             panic!("version {version} of {name} references the collected artifact {id:032x}");
         }
         tracing::debug!(name, version, row_count = next.table.len(), log = head.log.len(), jobs = ?head.jobs, "head");
+        namespace.commit_times.push((Instant::now(), version));
         namespace.versions.insert(
             version,
             Version {

@@ -1,7 +1,9 @@
 //! Checked reads: each answer must equal the model at the version that it reports.
 
+use std::time::Duration;
+
 use pagevec_index::{Hit, Metric, SearchRequest, Strategy};
-use pagevec_node::{LookupRequest, QueryOutcome, Result, Scope};
+use pagevec_node::{BatchOutcome, LookupRequest, QueryOutcome, ReadResult, Result, Scope};
 
 use crate::Simulation;
 use crate::model::Version;
@@ -88,6 +90,32 @@ impl Simulation {
         Ok(outcome)
     }
 
+    /// Like [`Self::query`], with `eventual` consistency. Returns the version that was read.
+    pub async fn query_recent_version(
+        &self,
+        index: usize,
+        name: &'static str,
+        query: Query,
+        max_staleness: Duration,
+    ) -> Result<u64> {
+        let shape = self.choose_shape(name);
+        let requests = [query.create_request(shape).into()];
+        let read = self.call_node(index, async move |node| {
+            node.read_recent_version(&Scope::anonymous(name), &requests, max_staleness).await
+        });
+        let current_version = self.get_head(name).version;
+        let first_version = self.with_namespace(name, |namespace| namespace.find_past_version(max_staleness));
+        let (BatchOutcome { version, mut results, statistics }, expected) = self
+            .check_version_from(name, first_version, Some(shape), read, |outcome| outcome.version)
+            .await?;
+        let Some(ReadResult::Hits(hits)) = results.pop() else { unreachable!("a search returns hits") };
+        self.check_answer(name, &expected, &query, &QueryOutcome { version, hits, statistics });
+        if version < current_version {
+            self.count_event("stale eventual query");
+        }
+        Ok(version)
+    }
+
     /// Compares `outcome` with the model, and with the earlier answer to `query` at that version.
     pub(crate) fn check_answer(&self, name: &str, version: &Version, query: &Query, outcome: &QueryOutcome) {
         check_hits(version, query, &outcome.hits);
@@ -172,6 +200,18 @@ impl Simulation {
         get_version: impl FnOnce(&T) -> u64,
     ) -> Result<(T, Version)> {
         let first_version = self.with_namespace(name, |namespace| namespace.head.version);
+        self.check_version_from(name, first_version, shape, read, get_version).await
+    }
+
+    /// Runs `read`, and checks that its version is at least `first_version`.
+    async fn check_version_from<T>(
+        &self,
+        name: &str,
+        first_version: u64,
+        shape: Option<Shape>,
+        read: impl Future<Output = Result<T>>,
+        get_version: impl FnOnce(&T) -> u64,
+    ) -> Result<(T, Version)> {
         let outcome = read.await.inspect_err(|error| {
             let awaits_import = error.code == pagevec_node::ErrorCode::NamespaceNotFound
                 && error.message.contains("its first import")

@@ -44,6 +44,8 @@ const PARTITIONED_SEED_PERIOD: u64 = 11;
 const HEAD_DAMAGE_SEED_PERIOD: u64 = 3;
 /// One seed in this many has a client that only patches, so that overlays get many layers.
 const TAGGING_SEED_PERIOD: u64 = 7;
+/// One seed in this many has a client with `eventual` consistency.
+const EVENTUAL_SEED_PERIOD: u64 = 5;
 
 /// Runs the workload of `seed`, and returns the first violation if there is one.
 pub fn run_seed(seed: u64) -> Result<Report, String> {
@@ -102,6 +104,9 @@ pub fn run_seed(seed: u64) -> Result<Report, String> {
         if seed.is_multiple_of(TAGGING_SEED_PERIOD) {
             tasks.spawn(simulation.clone().run_tagging_client(end, max_id));
         }
+        if seed % EVENTUAL_SEED_PERIOD == 3 {
+            tasks.spawn(simulation.clone().run_eventual_client(end));
+        }
         tasks.join_all().await;
         let delayed_attempts = std::mem::take(&mut *simulation.delayed_attempts.lock());
         delayed_attempts.join_all().await;
@@ -133,6 +138,15 @@ impl Simulation {
         while Instant::now() < end {
             let _ = self.run_batch_operation(NAMES[0]).await;
             sleep(self.random.draw_duration(200..=4000)).await;
+        }
+    }
+
+    async fn run_eventual_client(self: Arc<Self>, end: Instant) {
+        while Instant::now() < end {
+            let query = Query { strategy: Strategy::LookAhead, ..Query::exact(3) };
+            let max_staleness = Duration::from_secs(self.random.choose(&[1, 1, 3, 10, 60]));
+            let _ = self.query_recent_version(self.choose_node(), NAMES[0], query, max_staleness).await;
+            sleep(self.random.draw_duration(10..=600)).await;
         }
     }
 

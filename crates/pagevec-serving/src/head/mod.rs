@@ -11,6 +11,7 @@ mod repair;
 mod stored;
 mod swap;
 
+pub(crate) use self::ambiguity::is_ambiguous_head;
 pub use self::durability::is_durable_head;
 pub use self::guard::recover_head;
 pub use self::reader::HeadReader;

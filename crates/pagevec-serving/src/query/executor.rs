@@ -5,8 +5,9 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
-use pagevec_error::Result;
+use pagevec_error::{ErrorCode, Result};
 use pagevec_storage::Priority;
 
 use super::admission::QueryPermit;
@@ -27,6 +28,10 @@ use crate::versions::LoadedVersion;
 pub enum ReadVersion<'a> {
     /// One that includes every write acknowledged before the query.
     Current,
+    /// One that includes every write acknowledged `max_staleness` before the query.
+    Recent {
+        max_staleness: Duration,
+    },
     Snapshot(&'a OpenSnapshot),
 }
 
@@ -75,7 +80,7 @@ impl Execution<'_> {
     /// Returns whether the version of the last attempt was current or pinned when that began.
     async fn is_version_retained(&self) -> Result<bool> {
         match self.batch.version {
-            ReadVersion::Current => Ok(true),
+            ReadVersion::Current | ReadVersion::Recent { .. } => Ok(true),
             ReadVersion::Snapshot(OpenSnapshot { job_id, .. }) => {
                 let head = self.service.version_cache.head_reader.confirm_head(&self.namespace).await?;
                 Ok(head.find_job(*job_id).is_some())
@@ -86,25 +91,43 @@ impl Execution<'_> {
     /// Returns the version to start on. Without a read round, too little would overlap the confirmation.
     fn find_speculative_version(&self) -> Option<Arc<LoadedVersion>> {
         let needs_records = self.batch.requests.iter().any(ReadRequest::needs_records);
-        match self.batch.version {
-            ReadVersion::Current if needs_records => {
-                self.service.version_cache.get_loaded_version(&self.namespace)
-            }
-            ReadVersion::Current | ReadVersion::Snapshot(_) => None,
-        }
+        let is_snapshot = matches!(self.batch.version, ReadVersion::Snapshot(_));
+        self.service
+            .version_cache
+            .get_loaded_version(&self.namespace)
+            .filter(|_| needs_records && !is_snapshot)
+    }
+
+    /// Returns a version that needs no confirmation. A missing namespace is always confirmed.
+    fn find_recent_version(&self) -> Option<Arc<LoadedVersion>> {
+        let ReadVersion::Recent { max_staleness } = self.batch.version else { return None };
+        let version = self.service.version_cache.find_recent_version(&self.namespace, max_staleness)?;
+        check_readable_namespace(&self.namespace.name, &version.head).is_ok().then_some(version)
+    }
+
+    /// Returns an empty state for the batch, and releases the charges of the previous one.
+    fn create_state(&self) -> BatchState {
+        self.quota.release_charges();
+        let artifacts = Artifacts::new(&self.service.store, &self.namespace.name, Priority::Query);
+        BatchState::new(artifacts, self.batch.requests, self.quota)
     }
 
     /// An attempt that has exceeded the quota with the records of two versions is repeated without the older one.
     async fn run_attempt(&self) -> Result<BatchOutcome> {
-        let Self { service, namespace, batch, quota } = self;
+        let Self { namespace, batch, quota, .. } = self;
+        if let Some(recent) = self.find_recent_version() {
+            match self.read_recent_version(recent).await {
+                // The staleness can exceed the grace period of the garbage collection.
+                Err(error) if error.code == ErrorCode::VersionRetired => {}
+                result => return result,
+            }
+        }
         let mut known = self.find_speculative_version();
         loop {
-            quota.release_charges();
-            let artifacts = Artifacts::new(&service.store, &namespace.name, Priority::Query);
-            let mut state = BatchState::new(artifacts, batch.requests, quota);
+            let mut state = self.create_state();
             let known_head = known.as_ref().map(|known| known.head.clone());
             let result = match batch.version {
-                ReadVersion::Current => {
+                ReadVersion::Current | ReadVersion::Recent { .. } => {
                     let read = pin!(self.read_current_version(known.take(), &state));
                     drive_abandoned_rounds(read, |context| state.poll_abandoned_rounds(context)).await
                 }
@@ -123,12 +146,20 @@ impl Execution<'_> {
         }
     }
 
+    async fn read_recent_version(&self, version: Arc<LoadedVersion>) -> Result<BatchOutcome> {
+        let state = self.create_state();
+        let read = pin!(self.create_reader(&version, &state).execute_batch(self.batch.requests));
+        let outcome = drive_abandoned_rounds(read, |context| state.poll_abandoned_rounds(context)).await?;
+        self.record_searches(&version, &state);
+        Ok(outcome)
+    }
+
     async fn read_current_version(
         &self,
         known: Option<Arc<LoadedVersion>>,
         state: &BatchState,
     ) -> Result<BatchOutcome> {
-        let Self { service, namespace, batch: ReadBatch { requests, .. }, .. } = self;
+        let Self { service, batch: ReadBatch { requests, .. }, .. } = self;
         let (confirmed, outcome) = match &known {
             Some(known) => {
                 let reader = self.create_reader(known, state);
@@ -153,11 +184,16 @@ impl Execution<'_> {
                 self.create_reader(&confirmed, state).execute_batch(requests).await?
             }
         };
-        if has_search {
-            let (read_count, _) = state.count_search_reads();
-            service.indexer_notifier.record_search(namespace, &confirmed.head, read_count as usize);
-        }
+        self.record_searches(&confirmed, state);
         Ok(outcome)
+    }
+
+    /// Counts the reads of the searches toward a flush of the log.
+    fn record_searches(&self, version: &LoadedVersion, state: &BatchState) {
+        if self.batch.requests.iter().any(ReadRequest::is_search) {
+            let (read_count, _) = state.count_search_reads();
+            self.service.indexer_notifier.record_search(&self.namespace, &version.head, read_count as usize);
+        }
     }
 
     async fn confirm_version(&self) -> Result<Arc<LoadedVersion>> {

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use super::candidates::Candidates;
 use super::detached_load::join_detached_load;
 use super::loaded::{LoadedIndex, LoadedVersion};
+use super::recent_check::{CheckStart, record_version_check};
 use super::recent_logs::LogFetcher;
 use super::tops::load_tops;
 use crate::artifacts::Artifacts;
@@ -206,8 +207,11 @@ impl VersionCache {
     /// Returns a snapshot at least as new as every version that was published before this call.
     pub async fn confirm_version(&self, namespace: &Arc<Namespace>) -> Result<Arc<LoadedVersion>> {
         let _stage = enter_stage(Stage::VersionCheck);
+        let start = CheckStart::new(self.store.get_environment());
         let head = self.head_reader.confirm_head(namespace).await?;
-        self.wait_for_version(namespace, head.version).await
+        let version = self.wait_for_version(namespace, head.version).await?;
+        record_version_check(namespace, start);
+        Ok(version)
     }
 
     /// Returns a snapshot of at least `min_version`, which the node has seen. Each load is a task of its own, so that it

@@ -9,6 +9,7 @@ mod log_prefix;
 mod log_residency;
 mod log_sections;
 mod pinned;
+mod recent_check;
 mod recent_logs;
 mod tops;
 

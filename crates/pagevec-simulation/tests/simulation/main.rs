@@ -7,6 +7,7 @@ mod code_widths;
 mod collection;
 mod commits;
 mod compaction;
+mod eventual_queries;
 mod head_forks;
 mod head_loss;
 mod head_reads;

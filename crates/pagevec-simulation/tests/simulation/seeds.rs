@@ -32,6 +32,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         "compaction publication",
         "complete export",
         "erasure proof",
+        "stale eventual query",
         "conditional delete",
         "confirmed reimport",
         "error OutcomeUnknown",

@@ -1,5 +1,6 @@
 //! The JSON bodies of the HTTP API. Nothing here performs I/O.
 
+mod consistency;
 mod copy;
 mod grouping;
 mod json;

@@ -1,6 +1,7 @@
 //! The body of a query, which selects searches, lookups and counts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use pagevec_index::{Filter, ID_FIELD, Metric, Schema, SearchRequest, Strategy, VECTOR_FIELD, parse_metric};
 use pagevec_node::{GroupCountRequest, GroupLimit, LookupRequest, ReadRequest};
@@ -9,6 +10,7 @@ use serde::de::IgnoredAny;
 use serde_json::Value as Json;
 use serde_json::value::RawValue;
 
+use super::consistency::{Consistency, parse_max_staleness};
 use super::grouping::{Labels, parse_aggregation, parse_group_limit};
 use super::rank_by::{MAX_KEY_COUNT, RankBy};
 use super::vector::VectorEncoding;
@@ -31,9 +33,7 @@ struct QueryBody {
     include_attributes: Option<ExactJson>,
     exclude_attributes: Option<BTreeSet<String>>,
     vector_encoding: Option<VectorEncoding>,
-    /// Every query is strongly consistent, which satisfies each level.
-    #[serde(rename = "consistency")]
-    _consistency: Option<Consistency>,
+    consistency: Option<Consistency>,
     distance_metric: Option<String>,
     aggregate_by: Option<BTreeMap<String, Vec<String>>>,
     strategy: Option<StrategyName>,
@@ -50,25 +50,11 @@ struct QueryBody {
 struct MultiQueryBody {
     queries: Vec<Box<RawValue>>,
     vector_encoding: Option<VectorEncoding>,
+    /// [`QueryBody`] has parsed these.
     #[serde(rename = "consistency")]
-    _consistency: Option<Consistency>,
-    snapshot: Option<String>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Consistency {
-    #[serde(rename = "level")]
-    _level: Option<ConsistencyLevel>,
-    #[serde(rename = "max_staleness_seconds")]
-    _max_staleness_seconds: Option<u64>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum ConsistencyLevel {
-    Strong,
-    Eventual,
+    _consistency: Option<IgnoredAny>,
+    #[serde(rename = "snapshot")]
+    _snapshot: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -122,6 +108,8 @@ pub struct ResultFormat {
 pub struct ParsedQuery {
     /// The snapshot to read instead of the current version.
     pub snapshot_name: Option<String>,
+    /// The age up to which a version check may be reused.
+    pub max_staleness: Option<Duration>,
     pub requests: Vec<ReadRequest>,
     /// One per request.
     pub formats: Vec<ResultFormat>,
@@ -134,13 +122,17 @@ pub struct ParsedQuery {
 /// Parses a query or a multi-query. Checks that need the namespace's schema are left to the node.
 pub fn parse_query(bytes: &[u8]) -> Result<ParsedQuery, ApiError> {
     let mut body: QueryBody = parse_json(bytes)?;
-    if body.queries.is_none() {
-        let mut query = ParsedQuery { snapshot_name: body.snapshot.take(), ..ParsedQuery::default() };
+    let mut query = ParsedQuery {
+        snapshot_name: body.snapshot.take(),
+        max_staleness: parse_max_staleness(body.consistency.take())?,
+        is_multi_query: body.queries.is_some(),
+        ..ParsedQuery::default()
+    };
+    if !query.is_multi_query {
         return query.add_request(body).map(|()| query);
     }
-    let MultiQueryBody { queries, vector_encoding, snapshot, .. } = parse_json(bytes)?;
+    let MultiQueryBody { queries, vector_encoding, .. } = parse_json(bytes)?;
     check_row_count("the length of queries", queries.len() as i64, MAX_QUERY_COUNT)?;
-    let mut query = ParsedQuery { snapshot_name: snapshot, is_multi_query: true, ..ParsedQuery::default() };
     for (index, json) in queries.iter().enumerate() {
         let add_request = |body: QueryBody| {
             query.add_request(QueryBody { vector_encoding: body.vector_encoding.or(vector_encoding), ..body })
@@ -242,8 +234,8 @@ fn check_combination(body: &QueryBody, has_groups: bool) -> Result<(), ApiError>
         || body.exclude_attributes.is_some();
     let has_limit = body.top_k.is_some() || body.limit.is_some();
     let is_approximate = matches!(body.rank_by, Some(RankBy::Vector { is_exact: false, .. }));
-    let message = if body.snapshot.is_some() || body.queries.is_some() {
-        "snapshot and queries are fields of the whole request".to_owned()
+    let message = if body.snapshot.is_some() || body.consistency.is_some() || body.queries.is_some() {
+        "snapshot, consistency and queries are fields of the whole request".to_owned()
     } else if body.aggregate_by.is_some() && (selects_rows || (has_limit && !has_groups)) {
         "aggregate_by excludes rank_by, offset, include_attributes and exclude_attributes, and without group_by also \
          top_k and limit"

@@ -140,9 +140,31 @@ fn fields_that_an_operation_would_ignore_are_refused() {
         json!({"top_k": 1, "recall_target": 0.99}),
         json!({"rank_by": ["vector", "kNN", [1]], "strategy": "beam"}),
         json!({"top_k": 1, "limit": 1}),
+        json!({"top_k": 1, "consistency": {"level": "strong", "max_staleness_seconds": 5}}),
+        json!({"top_k": 1, "consistency": {"max_staleness_seconds": 5}}),
+        json!({"queries": [{"top_k": 1, "consistency": {"level": "eventual"}}]}),
         json!({"top_k": 1, "include_attributes": true, "exclude_attributes": ["a"]}),
     ] {
         assert_eq!(parse_query_json(&body).unwrap_err().code.get_name(), "invalid_input", "{body}");
+    }
+}
+
+#[test]
+fn only_eventual_consistency_has_a_staleness_and_at_most_60_seconds() {
+    for (consistency, expected_seconds) in [
+        (json!(null), Ok(None)),
+        (json!({"level": "strong"}), Ok(None)),
+        (json!({"level": "eventual"}), Ok(Some(10))),
+        (json!({"level": "eventual", "max_staleness_seconds": 0}), Ok(Some(0))),
+        (json!({"level": "eventual", "max_staleness_seconds": 60}), Ok(Some(60))),
+        (json!({"level": "eventual", "max_staleness_seconds": 61}), Err("invalid_input")),
+    ] {
+        for mut body in [json!({"top_k": 1}), json!({"queries": [{"top_k": 1}]})] {
+            body["consistency"] = consistency.clone();
+            let seconds =
+                parse_query_json(&body).map(|query| query.max_staleness.map(|bound| bound.as_secs()));
+            assert_eq!(seconds.map_err(|error| error.code.get_name()), expected_seconds, "{body}");
+        }
     }
 }
 

@@ -86,27 +86,26 @@ async fn answer_query(
         };
         query = state.codec_pool.run_function(conform_ids).await?;
     }
-    if !query.expected_metrics.is_empty() {
-        let actual = match snapshot_schema {
-            Some(schema) => schema.metric,
-            None => state.node.describe_namespace(scope).await?.schema.metric,
-        };
-        if let Some(&expected) = query.expected_metrics.iter().find(|&&metric| metric != actual) {
-            let (expected, actual) = (format_metric(expected), format_metric(actual));
-            return Err(ApiError::invalid(format!(
-                "distance_metric is {expected}, but the namespace uses {actual}"
-            )));
-        }
-    }
 
     let execution_start_time = Instant::now();
-    let version = snapshot.as_ref().map_or(ReadVersion::Current, ReadVersion::Snapshot);
+    let version = match (&snapshot, query.max_staleness) {
+        (Some(snapshot), _) => ReadVersion::Snapshot(snapshot),
+        (None, Some(max_staleness)) => ReadVersion::Recent { max_staleness },
+        (None, None) => ReadVersion::Current,
+    };
     let batch = ReadBatch { requests: &query.requests, version };
     let (BatchOutcome { version, results, statistics }, quota) =
         resources.execute_batch(state, scope, batch).await?;
     // The node now holds the schema of the version that was read, or of a later one.
     let head = state.node.get_cached_head(scope)?;
     if let Some(schema) = snapshot_schema.or(head.schema.as_ref()) {
+        if let Some(&expected) = query.expected_metrics.iter().find(|&&metric| metric != schema.metric) {
+            let expected = format_metric(expected);
+            let actual = format_metric(schema.metric);
+            return Err(ApiError::invalid(format!(
+                "distance_metric is {expected}, but the namespace uses {actual}"
+            )));
+        }
         query.formats.iter().try_for_each(|format| format.projection.check_names(schema))?;
     }
     let results =
