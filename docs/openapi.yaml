@@ -116,7 +116,7 @@ paths:
     post:
       operationId: updateSchema
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
-      summary: Add attributes or make them unfilterable
+      summary: Add attributes, give them text indexes, or make them unfilterable
       x-access: read-write
       requestBody:
         required: true
@@ -737,7 +737,26 @@ components:
           - type: string
           - type: object
             required: [type]
-            properties: {type: {type: string}, filterable: {type: boolean}, ann: {const: true}}
+            properties:
+              type: {type: string}
+              filterable: {type: boolean}
+              ann: {const: true}
+              full_text_search: {oneOf: [type: boolean, $ref: "#/components/schemas/FullTextSearch"]}
+              glob: {type: boolean}
+              regex: {type: boolean}
+    FullTextSearch:
+      type: object
+      additionalProperties: false
+      properties:
+        language: {type: string, default: english}
+        stemming: {type: boolean, default: false}
+        remove_stopwords: {type: boolean, default: false}
+        case_sensitive: {type: boolean, default: false}
+        ascii_folding: {type: boolean, default: false}
+        max_token_length: {type: integer, minimum: 1, maximum: 255, default: 39}
+        tokenizer: {const: word_v4}
+        k1: {const: 1.2}
+        b: {const: 0.75}
     Filter:
       oneOf:
         - type: array
@@ -745,6 +764,26 @@ components:
             - type: string
             - enum: [Eq, NotEq, In, NotIn, Lt, Lte, Gt, Gte, Contains, NotContains, ContainsAny, NotContainsAny]
             - $ref: "#/components/schemas/Value"
+          minItems: 3
+          maxItems: 3
+        - type: array
+          prefixItems:
+            - type: string
+            - enum: [ContainsAllTokens, ContainsAnyToken]
+            - type: string
+            - {type: object, additionalProperties: false, properties: {last_as_prefix: {type: boolean}}}
+          minItems: 3
+          maxItems: 4
+        - type: array
+          prefixItems:
+            - type: string
+            - const: ContainsTokenSequence
+            - type: string
+            - {type: object, additionalProperties: false, properties: {slop: {type: integer, minimum: 0, maximum: 1000}}}
+          minItems: 3
+          maxItems: 4
+        - type: array
+          prefixItems: [{type: string}, {enum: [Glob, NotGlob, IGlob, NotIGlob, Regex]}, {type: string}]
           minItems: 3
           maxItems: 3
         - type: array

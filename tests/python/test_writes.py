@@ -127,7 +127,7 @@ def test_create_namespace_option(namespace):
         ({"upsert_condition": ("absent", "Eq", 1)}, "upsert_condition"),
         ({"patch_rows": [{"id": 1, "a": 1}]}, "both upserted and patched"),
         ({"branch_from_namespace": "other"}, "branch_from_namespace"),
-        ({"schema": {"text": {"type": "string", "full_text_search": True}}}, "full_text_search"),
+        ({"schema": {"text": {"type": "string", "fuzzy": True}}}, "fuzzy"),
         ({"upsert_rows": [{"id": 1, "vector": [float("nan"), 1.0]}]}, "NaN"),
     ],
 )

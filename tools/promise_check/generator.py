@@ -15,7 +15,9 @@ IMPORTER = WRITER_COUNT
 FIRST_MARKER_ID = CONTENDED_ID_COUNT + IDS_PER_OWNER * (WRITER_COUNT + 1)
 MATTERS = [f"m{index}" for index in range(30)]
 TAGS = [f"t{index}" for index in range(8)]
-SCHEMA = {"serial": "int", "owner": "int", "matter": "string", "score": "int", "tags": "[]string"}
+SCHEMA: Json = {"serial": "int", "owner": "int", "matter": "string", "score": "int", "tags": "[]string"}
+SCHEMA["note"] = {"type": "string", "full_text_search": True, "glob": True, "regex": True}
+WORDS = ["lien", "Lien", "lease", "Müller", "договор", "Договор", "σύμβαση"]
 CENTROIDS = np.random.default_rng(0).standard_normal((40, DIMENSION))
 
 
@@ -27,6 +29,21 @@ def get_owned_ids(owner: int) -> range:
 def generate_vector(source: random.Random) -> str:
     noise = np.random.default_rng(source.getrandbits(64)).standard_normal(DIMENSION)
     return encode_vector(CENTROIDS[source.randrange(len(CENTROIDS))] + noise)
+
+
+def generate_text(source: random.Random, max_word_count: int) -> str:
+    return " ".join(source.choices(WORDS, k=source.randint(1, max_word_count)))
+
+
+def generate_text_filter(source: random.Random) -> list:
+    word = source.choice(WORDS)
+    filters: list[list] = [
+        ["note", source.choice(["ContainsAllTokens", "ContainsAnyToken"]), generate_text(source, 2)],
+        ["note", "ContainsTokenSequence", generate_text(source, 2), {"slop": source.randrange(2)}],
+        ["note", source.choice(["Glob", "NotGlob", "IGlob", "NotIGlob"]), f"*{word[:-1]}?"],
+        ["note", "Regex", f"^{word} "],
+    ]
+    return source.choice(filters)
 
 
 def generate_search(source: random.Random) -> Json:
@@ -55,6 +72,8 @@ class Generator:
             row["score"] = source.randrange(-500, 500)
         if source.random() < 0.8:
             row["tags"] = source.sample(TAGS, source.randrange(3))
+        if source.random() < 0.8:
+            row["note"] = generate_text(source, 3)
         return row
 
     def generate_write(self, source: random.Random, numbers: list[int]) -> Json:
@@ -68,6 +87,7 @@ class Generator:
             {},
             {"matter": source.choice(MATTERS)},
             {"score": None},
+            {"note": source.choice([None, generate_text(source, 3)])},
             {"tags": source.sample(TAGS, 2)},
         ]
         return {"serial": next(self.serials)} | source.choice(changes)
@@ -85,6 +105,7 @@ class Generator:
                 [source.choice(["score", "tags"]), source.choice(["Eq", "NotEq"]), None],
                 ["tags", source.choice(["Contains", "NotContains"]), source.choice(TAGS)],
                 ["tags", source.choice(["ContainsAny", "NotContainsAny", "In"]), source.sample(TAGS, 2)],
+                generate_text_filter(source),
                 ["id", ordering, self.format_id(source.randrange(FIRST_MARKER_ID))],
                 ["id", "In", [self.format_id(source.randrange(FIRST_MARKER_ID)) for _ in range(15)]],
             ]

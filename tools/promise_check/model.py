@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from .history import Event, Json, decode_vector, parse_id
+from .text_model import TEXT_OPERATIONS, match_text
 
 ABSENT = -1
 ORDERINGS = {"Lt": operator.lt, "Lte": operator.le, "Gt": operator.gt, "Gte": operator.ge}
@@ -70,7 +71,7 @@ class RowTable:
                 return ~self.evaluate_filter(condition[1], indexes)
             masks = [self.evaluate_filter(operand, indexes) for operand in condition[1]]
             return np.all(masks, axis=0) if condition[0] == "And" else np.any(masks, axis=0)
-        name, operation, operand = condition
+        name, operation, operand, *options = condition
         if operation.startswith("Not"):
             return ~self.evaluate_filter([name, operation.removeprefix("Not"), operand], indexes)
         if name == "id" and operation == "In":
@@ -78,6 +79,10 @@ class RowTable:
         if name == "id":
             return ORDERINGS[operation](self.ids[indexes], parse_id(operand))
         values, codes = self.get_column(name)
+        if operation in TEXT_OPERATIONS:
+            return np.array([match_text(value, operation, operand, *options) for value in values])[
+                codes[indexes]
+            ]
         return np.array([match_value(value, operation, operand) for value in values])[codes[indexes]]
 
     def select_rows(self, snapshot: np.ndarray, condition: list | None) -> np.ndarray:

@@ -14,8 +14,9 @@ def bind_condition(condition: list, new_row: Json) -> list:
         return ["Not", bind_condition(condition[1], new_row)]
     if len(condition) == 2:
         return [condition[0], [bind_condition(operand, new_row) for operand in condition[1]]]
-    name, operation, operand = condition
-    return [name, operation, new_row.get(operand["$ref_new"]) if isinstance(operand, dict) else operand]
+    name, operation, operand, *options = condition
+    value = new_row.get(operand["$ref_new"]) if isinstance(operand, dict) else operand
+    return [name, operation, value, *options]
 
 
 def execute_write(table: RowTable, snapshot: np.ndarray, request: Json) -> dict[str, list[int]]:

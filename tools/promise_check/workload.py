@@ -6,7 +6,16 @@ from collections import deque
 
 from .client import Client, wait_until
 from .export_format import decode_export_part
-from .generator import CONTENDED_ID_COUNT, IMPORTER, MATTERS, SCHEMA, TAGS, Generator, get_owned_ids
+from .generator import (
+    CONTENDED_ID_COUNT,
+    IMPORTER,
+    MATTERS,
+    SCHEMA,
+    TAGS,
+    Generator,
+    generate_text_filter,
+    get_owned_ids,
+)
 from .history import Event, Json
 
 ALL_FIELDS = {"include_attributes": True, "vector_encoding": "base64"}
@@ -37,6 +46,8 @@ class Workload:
         if draw < 0.06:
             owner_filter = ["owner", "In", [owner] if owner == IMPORTER else [-1, owner]]
             body["delete_by_filter"] = ["And", [owner_filter, ["matter", "Eq", source.choice(MATTERS)]]]
+            if source.random() < 0.3:
+                body["delete_by_filter"][1].append(generate_text_filter(source))
             body["return_affected_ids"] = True
         elif draw < 0.08:
             kind = "invalid_write"
@@ -83,7 +94,8 @@ class Workload:
 
         def generate_filter() -> list:
             conditions = [["owner", "Eq", -1], ["matter", "Eq", source.choice(matters)]]
-            return ["And", conditions + source.choice([[], [["tags", "NotContains", source.choice(TAGS)]]])]
+            restrictions = [["tags", "NotContains", source.choice(TAGS)], generate_text_filter(source)]
+            return ["And", conditions + source.sample(restrictions, source.randrange(2))]
 
         draw = source.random()
         if draw < 0.35:

@@ -10,12 +10,14 @@ use serde::{Deserialize, Serialize};
 
 /// The reader feature of a namespace in which a run has had an [`Overlay`](crate::Overlay).
 pub const OVERLAYS_FEATURE: &str = "overlays";
+/// The reader feature of a namespace whose schema has had `full_text_search`, `glob` or `regex`.
+pub const TEXT_INDEXES_FEATURE: &str = "text_indexes";
 
 /// The reader feature of a namespace whose schema has had a partition key.
 pub const PARTITION_KEY_FEATURE: &str = "partition_key";
 
 /// The names of the features that this build implements. A name is never reused for another meaning.
-const SUPPORTED_FEATURES: &[&str] = &[OVERLAYS_FEATURE, PARTITION_KEY_FEATURE];
+const SUPPORTED_FEATURES: &[&str] = &[OVERLAYS_FEATURE, PARTITION_KEY_FEATURE, TEXT_INDEXES_FEATURE];
 
 /// The features that this version or an earlier one has used. The swap that first stores the data of a feature inserts
 /// its name. No later swap removes it, because pins and restores retain that data.

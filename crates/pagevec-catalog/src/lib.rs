@@ -36,7 +36,7 @@ pub use creation_markers::{
 };
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
-pub use features::{Features, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE};
+pub use features::{Features, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE, TEXT_INDEXES_FEATURE};
 pub use garbage::{
     GarbageCollector, ListingStatistics, find_artifact_version, find_proposed_version, find_proven_version,
     list_artifacts,

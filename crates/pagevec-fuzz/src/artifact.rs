@@ -66,8 +66,12 @@ fn write_sample_log(rows: &RowBatch) -> Artifact {
         matched_delete_count: 2,
         patches: PatchGroup::from_rows(rows.ids[32..36].iter().map(|id| (id.clone(), patch.clone()))),
     };
-    Artifact::from_part(2, write_log(2, &upserts, edits, Metric::Cosine, &[1, 4]).0, DIMENSION)
-        .expect("the log is valid")
+    Artifact::from_part(
+        2,
+        write_log(2, &upserts, edits, Metric::Cosine, &[1, 4], &Default::default()).0,
+        DIMENSION,
+    )
+    .expect("the log is valid")
 }
 
 /// An artifact of one part.

@@ -120,8 +120,8 @@ fn schemas_merge_unless_they_conflict() {
         schema.merge(&Schema { metric: Metric::EuclideanSquared, ..schema.clone() }),
         "distance_metric",
     );
-    let full_text = json!({"a": {"type": "string", "full_text_search": true}});
-    assert_refused(SchemaUpdate::from_json(&full_text), "not supported");
+    let fuzzy = json!({"a": {"type": "string", "fuzzy": true}});
+    assert_refused(SchemaUpdate::from_json(&fuzzy), "not supported");
 }
 
 fn select_ids(filter: &Json) -> Result<Vec<RowId>, InvalidInput> {
@@ -181,7 +181,8 @@ fn invalid_filters_are_refused_with_their_cause() {
     for (filter, expected) in [
         (json!(["snet", "Lt", "2020-01-01"]), "not found"),
         (json!(["body", "Eq", "text"]), "filterable: false"),
-        (json!(["to", "Glob", "a*"]), "not supported"),
+        (json!(["to", "Fuzzy", "a"]), "not supported"),
+        (json!(["to", "Glob", "a*"]), "glob: true"),
         (json!(["to", "Eq", "a"]), "use Contains"),
         (json!(["to", "Contains", ["a"]]), "expected one value"),
         (json!(["sent", "Contains", "2020-01-01"]), "needs an array"),

@@ -109,8 +109,13 @@ impl Model {
 
     /// Applies the compactions that are due in `manifest`.
     fn compact_runs(&mut self, manifest: &mut Manifest) {
-        let compactions =
-            self.policy.plan_compactions(manifest, &FxHashSet::default(), &self.capacity, self.now_ms);
+        let compactions = self.policy.plan_compactions(
+            manifest,
+            &FxHashSet::default(),
+            &self.capacity,
+            self.now_ms,
+            &Default::default(),
+        );
         if compactions.is_empty() {
             return;
         }

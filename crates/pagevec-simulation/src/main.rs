@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use clap::Parser;
-use pagevec_simulation::run_seed;
+use pagevec_simulation::{LabelMode, run_seed_with_labels};
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -28,6 +28,9 @@ struct Arguments {
     /// Run each seed twice, and fail if the runs differ
     #[arg(long)]
     check_replay: bool,
+    /// Give the rows indexed text, and filter by it
+    #[arg(long)]
+    text_filters: bool,
 }
 
 fn write_virtual_time(writer: &mut Writer<'_>) -> std::fmt::Result {
@@ -48,6 +51,8 @@ fn main() -> ExitCode {
     let (start, next_index, failure_count) =
         (std::time::Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
     let totals = Mutex::new(BTreeMap::<String, u64>::new());
+    let label_mode = if arguments.text_filters { LabelMode::Indexed } else { LabelMode::Absent };
+    let run_seed = |seed| run_seed_with_labels(seed, label_mode);
     let run_seeds = || {
         let indexes = std::iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed));
         for seed in indexes.take_while(|index| *index < arguments.count).map(|index| arguments.seed + index) {

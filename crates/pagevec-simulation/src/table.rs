@@ -8,6 +8,8 @@ use pagevec_index::{
     ScalarType, SchemaUpdate, Value,
 };
 
+use crate::labels::{create_label, create_label_filter, declare_label};
+
 /// The live rows of one version, by id.
 pub type Table = BTreeMap<u64, Row>;
 
@@ -24,7 +26,8 @@ impl Shape {
     pub(crate) fn declare_schema(self) -> SchemaUpdate {
         let (metric, dimension) = (Some(self.metric), Some(self.dimension));
         let attribute_type = AttributeType { scalar: ScalarType::Int, is_array: false };
-        let attributes = [("group".to_owned(), AttributeSchema::from(attribute_type))].into();
+        let mut attributes = BTreeMap::from([("group".to_owned(), AttributeSchema::from(attribute_type))]);
+        attributes.extend(declare_label());
         SchemaUpdate { metric, dimension, id_type: Some(IdType::Integer), attributes }
     }
 
@@ -57,6 +60,9 @@ impl Row {
         let mut attributes = Attributes::default();
         attributes.insert("group", Value::Int(self.group as i64));
         attributes.insert("serial", Value::Int(self.serial as i64));
+        if let Some((name, label)) = create_label(self.group) {
+            attributes.insert(name, label);
+        }
         attributes
     }
 
@@ -66,7 +72,10 @@ impl Row {
 }
 
 pub fn create_group_filter(group: Option<u64>) -> Option<Filter> {
-    group.map(|group| Filter::compare("group", Operator::Eq, Value::Int(group as i64)))
+    group.map(|group| {
+        create_label_filter(group)
+            .unwrap_or_else(|| Filter::compare("group", Operator::Eq, Value::Int(group as i64)))
+    })
 }
 
 pub fn create_batch(shape: Shape, rows: &Table) -> RowBatch {

@@ -18,7 +18,7 @@ use self::settings::draw_topology;
 use crate::model::Mutation;
 use crate::runner::run_in_virtual_time;
 use crate::simulation::GROUP_COUNT;
-use crate::{Condition, Query, Report, Shape, Simulation, StoreFaults, Write};
+use crate::{Condition, LabelMode, Query, Report, Shape, Simulation, StoreFaults, Write, set_label_mode};
 
 const NAMES: [&str; 2] = ["first", "second"];
 const CLIENT_COUNT: usize = 4;
@@ -49,6 +49,11 @@ const EVENTUAL_SEED_PERIOD: u64 = 5;
 
 /// Runs the workload of `seed`, and returns the first violation if there is one.
 pub fn run_seed(seed: u64) -> Result<Report, String> {
+    run_seed_with_labels(seed, LabelMode::Absent)
+}
+
+/// Like [`run_seed`]. With [`LabelMode::Indexed`], all filters are text filters.
+pub fn run_seed_with_labels(seed: u64, label_mode: LabelMode) -> Result<Report, String> {
     let create_topology = |random: &_| {
         let mut topology = draw_topology(random);
         topology.indexer.purge_relisting_delay = PURGE_RELISTING_DELAY;
@@ -60,6 +65,7 @@ pub fn run_seed(seed: u64) -> Result<Report, String> {
         topology
     };
     run_in_virtual_time(seed, create_topology, async |simulation| {
+        set_label_mode(label_mode);
         let random = &simulation.random;
         let end = Instant::now() + random.draw_duration(4000..=40_000);
         let max_id = random.choose(&[8, 60, 150]);

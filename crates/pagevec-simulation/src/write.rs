@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pagevec_index::{FilterPatch, Operator, RowId, Value, WriteConditions, WriteRequest};
 
+use crate::labels::{create_label, create_min_label_filter};
 use crate::model::RowCounts;
 use crate::table::{Row, Shape, Table, create_batch, create_group_filter};
 
@@ -19,7 +20,10 @@ pub struct Patch {
 impl Patch {
     fn create_request(self) -> pagevec_index::Patch {
         let values = [("group", self.group), ("serial", self.serial)].into_iter();
-        let values = values.filter_map(|(name, value)| Some((name, Value::Int(value? as i64)))).collect();
+        let values = values
+            .filter_map(|(name, value)| Some((name, Value::Int(value? as i64))))
+            .chain(self.group.and_then(create_label))
+            .collect();
         pagevec_index::Patch { values, removed_names: Vec::new() }
     }
 
@@ -41,9 +45,10 @@ impl Condition {
     fn create_request(self) -> pagevec_index::Condition {
         use pagevec_index::{Condition, Filter};
         match self {
-            Self::MinGroup(group) => {
-                Condition::Filter(Filter::compare("group", Operator::Gte, Value::Int(group as i64)))
-            }
+            Self::MinGroup(group) => Condition::Filter(
+                create_min_label_filter(group)
+                    .unwrap_or_else(|| Filter::compare("group", Operator::Gte, Value::Int(group as i64))),
+            ),
             Self::BelowNewGroup => Condition::Reference {
                 attribute: "group".into(),
                 operator: Operator::Lt,

@@ -133,7 +133,8 @@ pub fn check_write(request: &WriteRequest) -> bool {
         let rows = request.upserts.clone();
         assert_eq!(request.conform(Some(&schema)).as_ref(), Ok(&schema));
         assert_eq!(request.upserts, rows);
-        let (bytes, length) = write_log(1, &rows, LogEdits::default(), schema.metric, &[]);
+        let (bytes, length) =
+            write_log(1, &rows, LogEdits::default(), schema.metric, &[], &schema.list_text_indexes());
         let extent = Extent { artifact_id: 1, part: 0, offset: 0, length };
         let log =
             LogIndex::decode(&extent, bytes[..length as usize].to_vec().into()).expect("a new log decodes");

@@ -79,6 +79,9 @@ pub(crate) enum FrameKind {
     SequentialCopy = 18,
     SortedKeys = 20,
     Overlay = 24,
+    Terms = 32,
+    Postings = 33,
+    Strings = 34,
 }
 
 /// Appends a header whose length and checksum [`seal_frame`] fills in later.

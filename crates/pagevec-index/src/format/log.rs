@@ -18,7 +18,7 @@ use super::segment_writer::{EncodedSegment, SegmentContent};
 use super::upgrade::deserialize_log;
 use super::{Extent, FormatError, QuantizedRows, RecordSpace, Segment};
 use crate::rows::IdReference;
-use crate::{IdColumn, IdList, PatchGroup, RowBatch, RowId};
+use crate::{IdColumn, IdList, PatchGroup, RowBatch, RowId, TextIndexes};
 
 /// Each log row that a query cannot rule out costs a read of its own, so its code has all planes.
 const CODE_WIDTH: CodeWidth = CodeWidth::Full;
@@ -59,6 +59,7 @@ pub fn write_log(
     edits: LogEdits,
     metric: Metric,
     near_duplicates: &[u32],
+    text_indexes: &TextIndexes,
 ) -> (Vec<u8>, u64) {
     let placeholder = RowBatch::new(1);
     let rows = if rows.is_empty() { &placeholder } else { rows };
@@ -91,6 +92,7 @@ pub fn write_log(
     let content = SegmentContent {
         rows,
         unfilterable_names: &Default::default(),
+        text_indexes,
         max_inline_column_bytes: usize::MAX,
         projection,
         code_width: CODE_WIDTH,
@@ -100,10 +102,11 @@ pub fn write_log(
         group_offsets,
         locations,
     };
-    let EncodedSegment { mut segment, large_columns, .. } = content.encode();
+    let EncodedSegment { mut segment, large_columns, text_sections, .. } = content.encode();
     let mut writer = SectionWriter::new(id, usize::MAX, 0, Vec::new());
     let options = KeyPageOptions { page_bytes: KEY_PAGE_BYTES, ..KeyPageOptions::default() };
     writer.write_columns(&mut segment.sections, large_columns, &options);
+    writer.write_text_sections(&mut segment.sections, text_sections);
 
     let body_bytes = record_bytes + segment.sections.list_extents().map(|page| page.length).sum::<u64>();
     let capacity = segment.get_memory_bytes() + quantized_rows.get_memory_bytes() + body_bytes as usize;

@@ -25,6 +25,8 @@ mod segment_data;
 mod segment_writer;
 #[cfg(test)]
 mod tests;
+mod text_pages;
+mod text_reader;
 mod top;
 mod upgrade;
 

@@ -6,12 +6,13 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use pagevec_vector::PodVec;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::frame::{FrameKind, decode_page};
 use super::overlay_writer::estimate_page_bytes;
 use super::{Extent, FormatError, SegmentData, are_valid_offsets, get_offset_range};
-use crate::rows::{PackedIntegers, PatchedMatches, RowMask};
+use crate::rows::{PackedIntegers, PatchedMatches, RowMask, TextCondition};
 use crate::{AttributeColumn, Attributes, Filter, Patch, Value};
 
 /// Changes of attributes, for some segments of one or more runs.
@@ -218,6 +219,25 @@ impl SegmentData {
             }
         }
         result
+    }
+
+    /// Corrects `matches` for the rows whose overlay changes the attribute of `condition`. A flush writes such an
+    /// overlay only before the attribute has a text index.
+    pub(super) fn match_patched_text(
+        &self,
+        condition: &TextCondition,
+        matches: &mut RowMask,
+    ) -> Result<(), FormatError> {
+        let mut results = FxHashMap::default();
+        for change in self.list_changes(&condition.attribute) {
+            if !results.contains_key(change.value_bytes) {
+                let value = decode_value(&self.segment.page, change.value_bytes)?;
+                results.insert(change.value_bytes, condition.matches_value(value.as_ref()));
+            }
+            let row = (change.position - self.segment.get_first_position()) as usize;
+            matches.set_row(row, results[change.value_bytes]);
+        }
+        Ok(())
     }
 
     /// Returns what turns the record at `position` of the run into its indexed row. It can be empty.

@@ -8,8 +8,10 @@ use crate::Filter;
 /// One round of page loads. Its pages can depend on those of the earlier stages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PageStage {
-    /// The columns, dictionary pages and id pages that the filter tests.
+    /// The columns, dictionary pages, id pages, terms and strings that the filter tests.
     Filter,
+    /// The postings of the tokens that the operation searches for.
+    Postings,
     /// The ids of the rows that the log may overwrite or delete.
     Mask,
     /// The columns whose values the operation returns, if a live row matches.
@@ -19,7 +21,7 @@ pub enum PageStage {
 }
 
 impl PageStage {
-    pub const ALL: [Self; 4] = [Self::Filter, Self::Mask, Self::Columns, Self::Keys];
+    pub const ALL: [Self; 5] = [Self::Filter, Self::Postings, Self::Mask, Self::Columns, Self::Keys];
 }
 
 /// An operation on segments. Before it executes, its host adds the pages of each of [`PageStage::ALL`] in turn to
@@ -37,8 +39,11 @@ pub trait PageLister {
 /// An operation that needs only its filter.
 impl PageLister for Option<&Filter> {
     fn list_pages(&self, stage: PageStage, data: &SegmentData) -> Result<Vec<Extent>, FormatError> {
-        let filter = self.filter(|_| stage == PageStage::Filter);
-        Ok(filter.map(|filter| data.segment.list_filter_pages(filter)).unwrap_or_default())
+        match (self, stage) {
+            (Some(filter), PageStage::Filter) => Ok(data.segment.list_filter_pages(filter)),
+            (Some(filter), PageStage::Postings) => data.list_postings_pages(filter),
+            _ => Ok(Vec::new()),
+        }
     }
 }
 

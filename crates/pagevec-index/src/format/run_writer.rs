@@ -21,9 +21,9 @@ use super::{
     Addresses, Extent, PageList, RecordSpace, RunTop, SectionDirectory, SectionKind, SegmentInfo,
     get_offset_range,
 };
-use crate::RowBatch;
 use crate::build::{Layout, LayoutOptions, build_layout};
 use crate::summary::build_summary;
+use crate::{RowBatch, TextIndexes};
 
 /// A small `buffer_bytes` lowers the size of a part to no less than this.
 const MIN_PART_BYTES: usize = 1 << 20;
@@ -51,6 +51,8 @@ pub struct RunOptions {
     /// The attributes that no filter will name. They get no column, summary or key index.
     #[serde(default)]
     pub unfilterable_names: BTreeSet<String>,
+    #[serde(default)]
+    pub text_indexes: TextIndexes,
     pub key_pages: KeyPageOptions,
 }
 
@@ -64,6 +66,7 @@ impl Default for RunOptions {
             max_part_bytes: 32 << 20,
             max_inline_column_bytes: usize::MAX,
             unfilterable_names: BTreeSet::new(),
+            text_indexes: TextIndexes::new(),
             key_pages: KeyPageOptions::default(),
         }
     }
@@ -110,9 +113,19 @@ pub struct RunInfo {
     /// The [`Basis::VERSION`] that trained the run's basis, which the indexer sets.
     #[serde(default)]
     pub basis_version: u8,
+    /// The text indexes that each segment has.
+    #[serde(default, skip_serializing_if = "TextIndexes::is_empty")]
+    pub text_indexes: TextIndexes,
 }
 
 impl RunInfo {
+    /// Returns whether the run was written with all of `indexes`.
+    pub fn has_text_indexes(&self, indexes: &TextIndexes) -> bool {
+        indexes
+            .iter()
+            .all(|(name, set)| self.text_indexes.get(name).is_some_and(|&own| set.subtract(own).is_empty()))
+    }
+
     /// Returns whether the run's basis can hold the vector of a row that was deleted at any time.
     pub fn has_older_basis(&self) -> bool {
         self.basis_row_count > 0 && self.basis_version < Basis::VERSION
@@ -266,6 +279,7 @@ pub async fn stream_run<F: Future<Output = ()>>(
         basis_delete_count: 0,
         basis_duplicate_count: 0,
         basis_version: 0,
+        text_indexes: options.text_indexes.clone(),
     }
 }
 
@@ -284,9 +298,10 @@ fn write_segment(
     encoded: EncodedSegment,
     options: &KeyPageOptions,
 ) -> SegmentInfo {
-    let EncodedSegment { mut segment, large_columns, .. } = encoded;
+    let EncodedSegment { mut segment, large_columns, text_sections, .. } = encoded;
     pages.write_long_ids(&mut segment, options);
     pages.write_columns(&mut segment.sections, large_columns, options);
+    pages.write_text_sections(&mut segment.sections, text_sections);
     SegmentInfo {
         page: pages.append_page(FrameKind::Segment, &segment, segment.get_memory_bytes()),
         first_position: segment.first_position,
@@ -468,6 +483,7 @@ impl<'a> RunWriter<'a> {
         let mut encoded = SegmentContent {
             rows,
             unfilterable_names: &options.unfilterable_names,
+            text_indexes: &options.text_indexes,
             max_inline_column_bytes: options.max_inline_column_bytes,
             projection,
             code_width,

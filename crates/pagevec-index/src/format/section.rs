@@ -8,6 +8,7 @@ use pagevec_vector::PodVec;
 use serde::{Deserialize, Serialize};
 
 use super::frame::{FrameKind, HEADER_BYTES, decode_page, decode_pages};
+use super::text_pages::TextPage;
 use super::{Extent, FormatError, OverlayPage, SortedKeyPage};
 use crate::AttributeColumn;
 use crate::rows::KeyArray;
@@ -29,6 +30,12 @@ pub(crate) enum SectionKind {
     Dictionary,
     /// Of a segment: its sorted ids, if they are long.
     Ids,
+    /// Of a segment: the term dictionary and the row lengths of one attribute's inverted index.
+    Terms,
+    /// Of a segment: the postings and positions of that index, unless its terms include them.
+    Postings,
+    /// Of a segment: the strings of one attribute, for patterns.
+    Strings,
 }
 
 /// A decoded page of a segment's section.
@@ -38,6 +45,9 @@ pub enum SectionPage {
     SortedKeys(Vec<SortedKeyPage>),
     /// The manifest lists these pages, because they are written after the run.
     Overlay(Box<OverlayPage>),
+    /// Never resident.
+    #[serde(skip)]
+    Text(Box<TextPage>),
 }
 
 impl SectionPage {
@@ -46,6 +56,9 @@ impl SectionPage {
         let has_kind = |kind: FrameKind| bytes.get(HEADER_BYTES - 1) == Some(&(kind as u8));
         if has_kind(FrameKind::Overlay) {
             return OverlayPage::decode(extent, bytes).map(|page| Self::Overlay(page.into()));
+        }
+        if let Some(kind) = TextPage::FRAME_KINDS.into_iter().find(|&kind| has_kind(kind)) {
+            return TextPage::decode(kind, extent, &bytes).map(|page| Self::Text(page.into()));
         }
         if !has_kind(FrameKind::SortedKeys) {
             return decode_page(FrameKind::Column, extent, &bytes).map(Self::Column);
@@ -63,6 +76,7 @@ impl SectionPage {
         match self {
             Self::Column(column) => column.get_memory_bytes(),
             Self::Overlay(page) => page.get_memory_bytes(),
+            Self::Text(page) => page.get_memory_bytes(),
             Self::SortedKeys(pages) => pages.iter().map(SortedKeyPage::get_memory_bytes).sum(),
         }
     }
@@ -73,6 +87,10 @@ impl SectionPage {
 
     pub(super) fn get_overlay(&self) -> Option<&OverlayPage> {
         if let Self::Overlay(page) = self { Some(page) } else { None }
+    }
+
+    pub(super) fn get_text(&self) -> Option<&TextPage> {
+        if let Self::Text(page) = self { Some(page) } else { None }
     }
 
     pub(super) fn get_key_pages(&self) -> &[SortedKeyPage] {
@@ -156,6 +174,8 @@ pub(super) enum Residency {
     Resident(SectionPage),
     /// Each operation loads the pages that it needs.
     OnDemand(Box<PageList>),
+    /// It has no content. Its presence shows that the segment was written with a text index.
+    Empty,
 }
 
 impl From<PageList> for Residency {
@@ -224,6 +244,10 @@ impl SectionDirectory {
         Some(&self.sections[index])
     }
 
+    pub(super) fn has_section(&self, kind: SectionKind, field: &str) -> bool {
+        self.find_section(kind, field).is_some()
+    }
+
     /// Returns `None` if there is no such section, or if it is loaded on demand.
     pub fn find_resident_page(&self, kind: SectionKind, field: &str) -> Option<&SectionPage> {
         if let Residency::Resident(page) = &self.find_section(kind, field)?.residency {
@@ -252,7 +276,7 @@ impl SectionDirectory {
     pub(super) fn list_resident_pages(&self) -> impl Iterator<Item = &SectionPage> {
         self.sections.iter().filter_map(|section| match &section.residency {
             Residency::Resident(page) => Some(page),
-            Residency::OnDemand(_) => None,
+            Residency::OnDemand(_) | Residency::Empty => None,
         })
     }
 
@@ -260,6 +284,7 @@ impl SectionDirectory {
         let measure_content = |section: &Section| match &section.residency {
             Residency::Resident(page) => page.get_memory_bytes(),
             Residency::OnDemand(pages) => pages.get_memory_bytes(),
+            Residency::Empty => 0,
         };
         self.sections
             .iter()

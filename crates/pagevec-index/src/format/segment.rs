@@ -182,11 +182,15 @@ impl Segment {
         self.storage_blocks[..end].last().copied()
     }
 
-    /// Returns the pages of columns, dictionaries and ids that `filter` needs and that are not part of the segment.
+    /// Returns the pages of [`PageStage::Filter`](super::PageStage::Filter) for `filter`.
     pub(crate) fn list_filter_pages(&self, filter: &Filter) -> Vec<Extent> {
         let key_pages =
             self.list_key_pages(filter).flat_map(|(_, pages, indexes)| pages.plan_reads(&indexes));
-        self.list_large_columns(filter).map(|(_, extent)| extent).chain(key_pages).collect()
+        self.list_large_columns(filter)
+            .map(|(_, extent)| extent)
+            .chain(key_pages)
+            .chain(self.list_text_pages(filter))
+            .collect()
     }
 
     /// Returns each field that has pages of sorted keys, with the indexes of those that `filter` needs.
@@ -216,7 +220,7 @@ impl Segment {
         &'a self,
         filter: &'a Filter,
     ) -> impl Iterator<Item = (&'a str, Extent)> {
-        let names = LazyCell::new(|| filter.list_attribute_names());
+        let names = LazyCell::new(|| filter.list_column_names());
         let columns = self.sections.list_on_demand(SectionKind::Column);
         columns.filter(move |(name, _)| names.contains(name)).map(|(name, pages)| (name, pages.get_extent(0)))
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 
 use super::{Extent, FormatError, IdLimit, PageList, SectionKind, SectionPage, Segment, SortedKeyPage};
-use crate::rows::{IdCondition, Key, PagedKeys, PatchedMatches, RowMask};
+use crate::rows::{IdCondition, Key, PagedKeys, PatchedMatches, RowMask, TextCondition};
 use crate::{AttributeColumn, Filter, ID_FIELD, ResolvedFilter};
 
 /// A segment with what one request needs besides.
@@ -44,7 +44,12 @@ impl SegmentData {
         {
             return Err(FormatError::new(&extent, format!("column {name:?} is not loaded")));
         }
-        let mut loaded = LoadedKeys { data: self, pages_by_field: BTreeMap::new() };
+        let mut loaded = LoadedKeys { data: self, pages_by_field: BTreeMap::new(), text_matches: Vec::new() };
+        for condition in filter.list_text_conditions() {
+            let mut matches = self.match_text(condition)?;
+            self.match_patched_text(condition, &mut matches)?;
+            loaded.text_matches.push((condition, matches));
+        }
         for (field, pages, page_indexes) in segment.list_key_pages(filter) {
             loaded.pages_by_field.insert(field, self.get_key_pages(field, pages, &page_indexes)?);
         }
@@ -116,6 +121,7 @@ impl SegmentData {
 struct LoadedKeys<'a> {
     data: &'a SegmentData,
     pages_by_field: BTreeMap<&'a str, KeyPages<'a>>,
+    text_matches: Vec<(&'a TextCondition, RowMask)>,
 }
 
 impl PagedKeys for LoadedKeys<'_> {
@@ -126,6 +132,12 @@ impl PagedKeys for LoadedKeys<'_> {
 
     fn match_patched_rows(&self, attribute: &str, condition: &Filter) -> Option<PatchedMatches> {
         self.data.match_patched_rows(attribute, condition)
+    }
+
+    fn match_text(&self, condition: &TextCondition) -> RowMask {
+        let (_, matches) = (self.text_matches.iter().find(|(other, _)| std::ptr::eq(*other, condition)))
+            .expect("the condition is part of the filter");
+        matches.clone()
     }
 
     fn search_dictionary(&self, attribute: &str, key: Key<'_>) -> Option<Result<u64, u64>> {

@@ -9,8 +9,9 @@ use rayon::prelude::*;
 
 use super::locations::RecordLocations;
 use super::segment::ExitBlocks;
+use super::text_pages::{TextSection, encode_text_sections};
 use super::{RecordSpace, SectionDirectory, Segment, get_offset_range};
-use crate::{AttributeColumn, IdColumn, RowBatch};
+use crate::{AttributeColumn, IdColumn, RowBatch, TextIndexes};
 
 /// The attribute columns inside a segment may take this many bytes per row, plus a fixed allowance.
 const INLINE_COLUMN_BYTES_PER_ROW: usize = 16;
@@ -26,6 +27,7 @@ const MIN_FITTED_ORIGIN_RATIO: f32 = 0.1;
 pub(super) struct SegmentContent<'a> {
     pub rows: &'a RowBatch,
     pub unfilterable_names: &'a BTreeSet<String>,
+    pub text_indexes: &'a TextIndexes,
     /// A larger column is loaded on demand, even if the segment has room for it.
     pub max_inline_column_bytes: usize,
     pub projection: Projection<'a>,
@@ -44,6 +46,7 @@ pub(super) struct SegmentContent<'a> {
 pub(super) struct EncodedSegment {
     pub segment: Segment,
     pub large_columns: Vec<AttributeColumn>,
+    pub text_sections: Vec<TextSection>,
     /// Relative to the zero origin.
     pub groups: Vec<CellSummary>,
 }
@@ -105,7 +108,9 @@ impl SegmentContent<'_> {
             basis_id: None,
             paged_ids: None,
         };
-        EncodedSegment { segment, large_columns, groups }
+        let attributes = self.order.iter().map(|&row_index| &self.rows.attributes[row_index as usize]);
+        let text_sections = encode_text_sections(self.text_indexes, attributes);
+        EncodedSegment { segment, large_columns, text_sections, groups }
     }
 
     fn list_vectors<'a>(

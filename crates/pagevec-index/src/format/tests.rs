@@ -130,7 +130,7 @@ fn a_small_run_is_one_part_and_does_not_depend_on_the_thread_count() {
 
 fn create_log(id: u128, rows: &RowBatch, deletes: &[RowId]) -> (Arc<LogIndex>, Bytes) {
     let edits = LogEdits { deletes: deletes.iter().cloned().collect(), ..LogEdits::default() };
-    let (bytes, length) = write_log(id, rows, edits, Metric::EuclideanSquared, &[1, 4]);
+    let (bytes, length) = write_log(id, rows, edits, Metric::EuclideanSquared, &[1, 4], &Default::default());
     let (extent, bytes) = (Extent { artifact_id: id, part: 0, offset: 0, length }, Bytes::from(bytes));
     (Arc::new(LogIndex::decode(&extent, bytes.slice(..length as usize)).unwrap()), bytes)
 }
@@ -333,7 +333,8 @@ fn each_prefix_of_a_log_has_its_own_patches() {
             }
             None => edits.deletes.push(&id),
         }
-        let (bytes, length) = write_log(artifact_id, &RowBatch::default(), edits, Metric::Cosine, &[]);
+        let (bytes, length) =
+            write_log(artifact_id, &RowBatch::default(), edits, Metric::Cosine, &[], &Default::default());
         let extent = Extent { artifact_id, part: 0, offset: 0, length };
         log.push(LogIndex::decode(&extent, bytes.into()).unwrap().into());
     }

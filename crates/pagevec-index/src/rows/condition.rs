@@ -9,8 +9,8 @@ use uuid::Uuid;
 use super::limits::MAX_FILTER_DEPTH;
 use super::patch::group_ids_by_value;
 use super::{
-    Attributes, Filter, ID_FIELD, IdType, InvalidInput, Operator, RowId, ScalarType, Schema, Test, Value,
-    abbreviate_text, ensure_input,
+    Attributes, Filter, ID_FIELD, IdType, InvalidInput, Operator, RowId, ScalarType, Schema, Test,
+    TextCondition, Value, abbreviate_text, ensure_input,
 };
 
 const REFERENCE_KEY: &str = "$ref_new";
@@ -74,7 +74,9 @@ impl Condition {
             Some([name, Json::Array(children)]) if name == "And" => parse_children(children).map(Self::And),
             Some([name, Json::Array(children)]) if name == "Or" => parse_children(children).map(Self::Or),
             Some([name, child]) if name == "Not" => Ok(Self::Not(Self::parse_node(child, depth + 1)?.into())),
-            Some([Json::String(attribute), Json::String(operator), operand @ Json::Object(fields)]) => {
+            Some([Json::String(attribute), Json::String(operator), operand @ Json::Object(fields)])
+                if !TextCondition::OPERATOR_NAMES.contains(&operator.as_str()) =>
+            {
                 let Some(name) = operand[REFERENCE_KEY].as_str().filter(|_| fields.len() == 1) else {
                     let actual = abbreviate_text(operand);
                     return Err(InvalidInput::new(format!(

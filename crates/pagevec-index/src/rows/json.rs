@@ -5,8 +5,8 @@ use serde_json::{Map, Value as Json, json};
 use super::datetime::format_datetime;
 use super::limits::MAX_FILTER_DEPTH;
 use super::{
-    AttributeSchema, Filter, ID_FIELD, InvalidInput, Operator, RowId, Schema, SchemaUpdate, VECTOR_FIELD,
-    Value, abbreviate_text, ensure_input,
+    AttributeSchema, Filter, ID_FIELD, InvalidInput, Operator, RowId, Schema, SchemaUpdate, TextCondition,
+    TextOptions, VECTOR_FIELD, Value, abbreviate_text, ensure_input,
 };
 
 fn describe_mismatch(expected: &str, actual: &Json) -> InvalidInput {
@@ -97,6 +97,14 @@ fn parse_filter(json: &Json, depth: usize) -> Result<Filter, InvalidInput> {
         Some([name, Json::Array(children)]) if name == "And" => parse_children(children).map(Filter::And),
         Some([name, Json::Array(children)]) if name == "Or" => parse_children(children).map(Filter::Or),
         Some([name, child]) if name == "Not" => Ok(!parse_filter(child, depth + 1)?),
+        Some([Json::String(attribute), Json::String(operator), operand, options @ ..])
+            if options.len() <= 1 && TextCondition::OPERATOR_NAMES.contains(&operator.as_str()) =>
+        {
+            TextCondition::parse_filter(attribute, operator, operand, options.first().unwrap_or(&Json::Null))
+                .map_err(|error| {
+                    error.with_context(format_args!("{operator} on {:?}", abbreviate_text(attribute)))
+                })
+        }
         Some([Json::String(attribute), Json::String(operator), operand]) => {
             let operator: Operator = operator.parse()?;
             let value = Value::from_json(operand).map_err(|error| {
@@ -112,7 +120,7 @@ fn parse_filter(json: &Json, depth: usize) -> Result<Filter, InvalidInput> {
 }
 
 impl SchemaUpdate {
-    /// Parses a map from field name to a type name or to `{"type": name, "filterable": bool}`. The `id` and
+    /// Parses a map from field name to a type name or to `{"type": name, "filterable": bool, ...}`. The `id` and
     /// `vector` entries give the id type and the dimension. The metric is not part of this form.
     pub fn from_json(json: &Json) -> Result<Self, InvalidInput> {
         let mut update = Self::default();
@@ -126,12 +134,20 @@ impl SchemaUpdate {
 
     fn parse_entry(&mut self, name: &str, entry: &Json) -> Result<(), InvalidInput> {
         let mut filterable = true;
+        let mut text = TextOptions::default();
+        let is_attribute = name != ID_FIELD && name != VECTOR_FIELD;
         for (option, value) in entry.as_object().into_iter().flatten() {
             match (option.as_str(), value) {
                 ("type", _) | (_, Json::Null) => {}
                 ("filterable", &Json::Bool(enabled)) if enabled || name != ID_FIELD => filterable = enabled,
                 ("ann", Json::Bool(true)) if name == VECTOR_FIELD => {}
                 ("full_text_search" | "regex" | "glob" | "fuzzy", Json::Bool(false)) => {}
+                ("full_text_search", _) if is_attribute => {
+                    text.full_text_search =
+                        TextOptions::parse_analyzer(value).map_err(|error| error.with_context(option))?;
+                }
+                ("glob", Json::Bool(true)) if is_attribute => text.glob = true,
+                ("regex", Json::Bool(true)) if is_attribute => text.regex = true,
                 _ => {
                     let (option, value) = (abbreviate_text(option), abbreviate_text(value));
                     return Err(InvalidInput::new(format!(
@@ -147,10 +163,12 @@ impl SchemaUpdate {
             ID_FIELD => self.id_type = Some(type_name.parse()?),
             VECTOR_FIELD => self.dimension = Some(parse_vector_type(type_name)?),
             _ => {
+                text.has_default_filterable = !text.is_empty() && entry["filterable"].is_null();
                 let attribute = AttributeSchema {
                     attribute_type: type_name.parse()?,
                     filterable,
                     is_partition_key: false,
+                    text,
                 };
                 self.attributes.insert(name.to_owned(), attribute);
             }
@@ -168,8 +186,11 @@ impl SchemaUpdate {
             fields.insert(VECTOR_FIELD.to_owned(), json!({"type": format!("[{dimension}]f32"), "ann": true}));
         }
         for (name, attribute) in &self.attributes {
-            let entry =
-                json!({"type": attribute.attribute_type.to_string(), "filterable": attribute.filterable});
+            let mut entry = json!({"type": attribute.attribute_type.to_string()});
+            if !attribute.text.has_default_filterable {
+                entry["filterable"] = attribute.filterable.into();
+            }
+            attribute.text.write_json(&mut entry);
             fields.insert(name.clone(), entry);
         }
         Json::Object(fields)

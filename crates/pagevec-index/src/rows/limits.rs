@@ -24,6 +24,10 @@ pub const MAX_FILTER_DEPTH: usize = 32;
 pub const MAX_FILTER_NODE_COUNT: usize = 1024;
 /// Attribute values in all lists of one filter.
 pub const MAX_FILTER_VALUE_COUNT: usize = 65_536;
+/// Globs and regular expressions of one filter.
+pub const MAX_FILTER_PATTERN_COUNT: usize = 16;
+/// Tokens in all operands of one filter. Each can cost two reads per segment.
+pub const MAX_FILTER_TOKEN_COUNT: usize = pagevec_text::MAX_QUERY_TOKEN_COUNT;
 /// Ids in all lists of one filter.
 pub const MAX_FILTER_ID_COUNT: usize = 1 << 20;
 /// Rows that one write patches by id.

@@ -16,6 +16,7 @@ pub mod limits;
 mod partition_key;
 mod patch;
 mod schema;
+mod text_options;
 mod value;
 mod write;
 
@@ -28,8 +29,8 @@ pub(crate) use columns::{
 };
 pub use condition::{Condition, WriteConditions};
 pub use content_digest::ContentDigest;
-pub use filter::{Filter, IdSet, Operator, ResolvedFilter, RewriteCache, RowMatcher};
-pub(crate) use filter::{IdCondition, PagedKeys, PatchedMatches, Test};
+pub use filter::{Filter, IdSet, Operator, ResolvedFilter, RewriteCache, RowMatcher, TextCondition};
+pub(crate) use filter::{IdCondition, PagedKeys, PatchedMatches, Test, TextMatcher};
 pub use id::{IdType, RowId};
 pub use id_digest::IdDigest;
 pub(crate) use id_digest::IdReference;
@@ -39,6 +40,7 @@ pub use pagevec_vector::Metric;
 pub use partition_key::hash_partition_key;
 pub use patch::{FilterPatch, Patch, PatchGroup};
 pub use schema::{AttributeSchema, Schema, SchemaUpdate, format_metric, parse_metric};
+pub use text_options::{TextIndexSet, TextIndexes, TextOptions};
 pub use uuid::Uuid;
 pub use value::{AttributeType, ScalarType, Value};
 pub use write::WriteRequest;

@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 use super::batch::check_dimension;
 use super::limits::{MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_NAME_BYTES, MAX_VECTOR_NORM, MIN_COSINE_VECTOR_NORM};
 use super::{
-    AttributeType, ID_FIELD, IdType, InvalidInput, Metric, ScalarType, VECTOR_FIELD, abbreviate_text,
-    ensure_input,
+    AttributeType, ID_FIELD, IdType, InvalidInput, Metric, ScalarType, TextOptions, VECTOR_FIELD,
+    abbreviate_text, ensure_input,
 };
 
-/// The types of a namespace. Attributes can be added and made unfilterable; nothing else ever changes.
+/// The types of a namespace. Attributes can be added, made unfilterable and given text indexes;
+/// nothing else ever changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
     pub dimension: usize,
@@ -31,6 +32,8 @@ pub struct AttributeSchema {
     /// Whether the rows are also stored by this attribute. It cannot be unset.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_partition_key: bool,
+    #[serde(default, skip_serializing_if = "TextOptions::is_empty")]
+    pub text: TextOptions,
 }
 
 /// The parts of a schema that a request declares. The rest is kept, or inferred from the rows.
@@ -44,7 +47,12 @@ pub struct SchemaUpdate {
 
 impl<T: Into<AttributeType>> From<T> for AttributeSchema {
     fn from(attribute_type: T) -> Self {
-        Self { attribute_type: attribute_type.into(), filterable: true, is_partition_key: false }
+        Self {
+            attribute_type: attribute_type.into(),
+            filterable: true,
+            is_partition_key: false,
+            text: TextOptions::default(),
+        }
     }
 }
 
@@ -98,6 +106,13 @@ impl Schema {
     pub fn merge(&self, other: &Self) -> Result<Self, InvalidInput> {
         let mut merged = self.clone();
         merged.apply_update(&other.clone().into())?;
+        for (name, attribute) in &mut merged.attributes {
+            // Unlike a declaration, `other` describes rows, which lack the indexes that it does not enable.
+            if let Some(other) = other.attributes.get(name) {
+                let text = &mut attribute.text;
+                text.backfilled.insert_all(text.get_indexes().subtract(other.text.get_indexes()));
+            }
+        }
         Ok(merged)
     }
 
@@ -158,11 +173,17 @@ impl Schema {
 
     /// Adds an attribute, or checks it against the existing one. An unfilterable attribute stays unfilterable,
     /// because rows written since may exceed the limit on filterable strings.
-    pub(super) fn declare_attribute(
+    pub fn declare_attribute(
         &mut self,
         name: &str,
-        declared: AttributeSchema,
+        mut declared: AttributeSchema,
     ) -> Result<(), InvalidInput> {
+        ensure_input!(
+            declared.text.is_empty() || declared.attribute_type.scalar == ScalarType::Text,
+            "attribute {:?} has type {}, but full_text_search, glob and regex need string or []string",
+            abbreviate_text(name),
+            declared.attribute_type
+        );
         if let Some(existing) = self.attributes.get_mut(name) {
             ensure_input!(
                 existing.attribute_type == declared.attribute_type,
@@ -172,7 +193,8 @@ impl Schema {
             );
             existing.is_partition_key |= declared.is_partition_key;
             existing.filterable &= declared.filterable;
-            return Ok(());
+            return (existing.text.enable_options(declared.text))
+                .map_err(|error| error.with_context(format_args!("attribute {name:?}")));
         }
         ensure_input!(
             (1..=MAX_ATTRIBUTE_NAME_BYTES).contains(&name.len()),
@@ -188,6 +210,7 @@ impl Schema {
             self.attributes.len() < MAX_ATTRIBUTE_COUNT,
             "attribute {name:?} exceeds the limit of {MAX_ATTRIBUTE_COUNT} attributes per namespace"
         );
+        declared.filterable &= !std::mem::take(&mut declared.text.has_default_filterable);
         self.attributes.insert(name.to_owned(), declared);
         Ok(())
     }

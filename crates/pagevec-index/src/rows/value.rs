@@ -97,6 +97,12 @@ pub struct AttributeType {
 }
 
 impl Value {
+    /// Returns the value if it is a string, or the strings of an array.
+    pub fn list_strings(&self) -> impl Iterator<Item = &str> {
+        (self.get_elements().iter())
+            .filter_map(|element| if let Self::Text(text) = element { Some(text.as_str()) } else { None })
+    }
+
     /// Parses a decimal number to the nearest float. An integer that would lose digits is an error, because
     /// distinct keys or digests would become equal.
     pub fn parse_float(text: &str) -> Result<Self, InvalidInput> {

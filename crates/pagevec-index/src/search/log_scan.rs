@@ -6,7 +6,7 @@ use super::context::Context;
 use super::pool::Pool;
 use super::segment_scan::SegmentScan;
 use super::{ScanQuery, SearchBackend};
-use crate::{Extent, Filter, FormatError, LogEntry, LogIndex, SegmentData};
+use crate::{Extent, Filter, FormatError, LogEntry, LogIndex, PageLister, PageStage, SegmentData};
 
 /// The state after scanning a prefix of the log, in commit order.
 #[derive(Debug)]
@@ -18,27 +18,30 @@ pub(super) struct LogScan {
     pub scanned_code_count: u64,
 }
 
-/// Returns the segments of `entries`, with their superseded rows and the large columns that the filter needs.
+/// Returns the segments of `entries`, with their superseded rows and the pages that the filter needs.
 pub(super) async fn load_log_segments<B: SearchBackend>(
     context: &Context<'_, B>,
     entries: &[&LogEntry],
 ) -> Result<Vec<SegmentData>, B::Error> {
     let filter = context.query.get_filter();
-    let list_columns = |entry: &&LogEntry| {
-        filter.map_or(Vec::new(), |filter| entry.index.get_segment().list_filter_pages(filter))
-    };
-    let column_extents: Vec<_> = entries.iter().map(list_columns).collect();
-    let mut columns = match column_extents.concat() {
-        extents if extents.is_empty() => Default::default(),
-        extents => context.backend.load_pages(extents).await?.into_iter(),
-    };
-    let create_data = |(entry, extents): (&&LogEntry, Vec<Extent>)| {
+    let create_data = |entry: &&LogEntry| {
         let mut data = SegmentData::new(entry.index.get_segment().clone());
-        data.pages.extend(columns.by_ref().take(extents.len()));
         data.deleted.extend((!entry.superseded.is_empty()).then(|| entry.superseded.clone()));
         data
     };
-    Ok(entries.iter().zip(column_extents).map(create_data).collect())
+    let mut segments = Vec::from_iter(entries.iter().map(create_data));
+    for stage in [PageStage::Filter, PageStage::Postings] {
+        let extents: Vec<_> =
+            segments.iter().map(|data| filter.list_pages(stage, data)).collect::<Result<_, _>>()?;
+        if extents.iter().all(Vec::is_empty) {
+            continue;
+        }
+        let mut pages = context.backend.load_pages(extents.concat()).await?.into_iter();
+        for (data, extents) in segments.iter_mut().zip(extents) {
+            data.pages.extend(pages.by_ref().take(extents.len()));
+        }
+    }
+    Ok(segments)
 }
 
 impl LogScan {

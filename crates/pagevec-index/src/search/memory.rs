@@ -14,8 +14,8 @@ use super::{
 };
 use crate::{
     DuplicateDetector, Extent, FormatError, GraphNode, LogIndex, LogView, PageLister, RowBatch, RowId,
-    RunInfo, RunOptions, RunTop, Segment, SegmentData, SelectMode, SelectQuery, SelectReply, execute_select,
-    update_run_graph, write_log, write_run,
+    RunInfo, RunOptions, RunTop, Segment, SegmentData, SelectMode, SelectQuery, SelectReply, TextIndexes,
+    execute_select, update_run_graph, write_log, write_run,
 };
 
 /// What searches have asked of a [`MemoryIndex`].
@@ -47,6 +47,7 @@ pub struct MemoryIndex {
     artifact_count: u128,
     /// The number of simulated owners over which each stage is split.
     pub owner_count: u32,
+    pub log_text_indexes: TextIndexes,
     pub traffic: MemoryTraffic,
 }
 
@@ -62,6 +63,7 @@ impl MemoryIndex {
             parts: FxHashMap::default(),
             artifact_count: 0,
             owner_count: 1,
+            log_text_indexes: TextIndexes::new(),
             traffic: MemoryTraffic::default(),
         }
     }
@@ -134,6 +136,7 @@ impl MemoryIndex {
             crate::LogEdits { deletes: deletes.iter().cloned().collect(), ..Default::default() },
             self.view.get_metric(),
             &near_duplicates,
+            &self.log_text_indexes,
         );
         let extent = Extent { artifact_id: self.artifact_count, part: 0, offset: 0, length };
         self.parts.insert((extent.artifact_id, 0), bytes.into());

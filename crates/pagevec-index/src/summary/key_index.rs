@@ -149,7 +149,7 @@ impl<'a> RequiredKeys<'a> {
                 }
                 Some(union)
             }
-            Filter::Compare { .. } | Filter::Not(_) => None,
+            Filter::Compare { .. } | Filter::Not(_) | Filter::Text(_) => None,
         }
     }
 

@@ -81,6 +81,7 @@ impl Condition {
                 }
             }
             Filter::Not(child) => Self::from_filter(child, !is_negated),
+            Filter::Text(_) => Self::TRUE,
             Filter::IdIn(set) if is_negated || set.has_digests() => Self::TRUE,
             Filter::IdIn(set) => Self::from_members(ID_FIELD, set.get_ids().iter().map(Key::from_id)),
             Filter::Compare { attribute, operator, value } => {

@@ -13,6 +13,7 @@ mod noisy_copies;
 mod rare_names;
 mod run_graph;
 mod selective_filters;
+mod text;
 mod unindexed_writes;
 mod verification;
 

@@ -236,6 +236,7 @@ impl RunBuilder {
             max_part_bytes: self.config.max_run_part_bytes,
             max_inline_column_bytes: self.config.max_inline_column_bytes,
             unfilterable_names: input.schema.list_unfilterable_names(),
+            text_indexes: input.schema.list_text_indexes(),
             key_pages: self.config.key_pages,
             ..RunOptions::default()
         }

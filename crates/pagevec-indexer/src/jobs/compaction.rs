@@ -60,7 +60,9 @@ impl MaintenanceJob for CompactionJob {
         let max_conversion_count = SLOTS_PER_WORKER * indexer_count - 1;
         let policy =
             CompactionPolicy { max_root_bytes, max_segment_bytes, max_conversion_count, ..launcher.policy };
-        let compactions = policy.plan_compactions(&index.manifest, &busy_ids, &capacity, now_ms);
+        let backfilled_indexes = version.get_schema().list_backfilled_indexes();
+        let compactions =
+            policy.plan_compactions(&index.manifest, &busy_ids, &capacity, now_ms, &backfilled_indexes);
         let running_count = launcher.count_own_jobs();
         let free_count = (COMPACTIONS_PER_INDEXER * indexer_count)
             .saturating_sub(launcher.running_jobs.count_jobs())

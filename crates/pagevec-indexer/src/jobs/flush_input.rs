@@ -93,6 +93,7 @@ pub async fn prepare_flush_input(job: &Job, snapshot: &LoadedVersion) -> Result<
     let index = &snapshot.index;
     let runs = index.run_set.select_all_runs();
     let located_patches = job.retry_step(|| locate_patches(job, &runs, &indexed_patches)).await?;
+    let text_indexes = snapshot.get_schema().list_text_indexes();
     let mut growth_by_run = BTreeMap::new();
     let mut overlay_patches = Vec::new();
     for ((row, _), (_, patch)) in located_patches.into_iter().zip(&indexed_patches) {
@@ -100,7 +101,9 @@ pub async fn prepare_flush_input(job: &Job, snapshot: &LoadedVersion) -> Result<
         let growth = growth_by_run
             .entry(run_index)
             .or_insert_with(|| RecordGrowth::new(&index.manifest.runs[run_index]));
-        if growth.try_add_patch(patch, job.config.max_overlay_patch_bytes) {
+        // An overlay has no postings.
+        let changes_indexed_text = patch.list_changes().any(|(name, _)| text_indexes.contains_key(name));
+        if !changes_indexed_text && growth.try_add_patch(patch, job.config.max_overlay_patch_bytes) {
             overlay_patches.push((row, patch.clone()));
         } else {
             patched_rows.push(row);

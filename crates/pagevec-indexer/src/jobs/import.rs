@@ -49,6 +49,7 @@ impl MaintenanceJob for ImportBuildJob {
             // A delete filter since the commit needs its columns, even if the head has made them unfilterable.
             if let Some(schema) = find_import(head, import_id).ok().and_then(|import| import.schema.clone()) {
                 input.schema = schema;
+                input.schema.inherit_text_options(launcher.version.get_schema());
             }
             launcher
                 .spawn_job(JobMode::Import { import_id, recovery_version: commit.recovery_version }, |job| {

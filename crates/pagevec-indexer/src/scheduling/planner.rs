@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use pagevec_catalog::{ArtifactId, Region, RegionPath};
+use pagevec_index::TextIndexes;
 use pagevec_serving::state::{Manifest, Run};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -91,18 +92,21 @@ impl CompactionPolicy {
     }
 
     /// Returns the compactions that are due at `now_ms` among the runs outside `busy_ids`, most urgent first.
+    /// A run that lacks any of `backfilled_indexes` is converted.
     pub fn plan_compactions(
         &self,
         manifest: &Manifest,
         busy_ids: &FxHashSet<ArtifactId>,
         capacity: &Capacity,
         now_ms: u64,
+        backfilled_indexes: &TextIndexes,
     ) -> Vec<Compaction> {
         let mut run_indexes_by_region = BTreeMap::<&[u16], Vec<usize>>::new();
         for (index, run) in manifest.runs.iter().enumerate() {
             run_indexes_by_region.entry(&run.region).or_default().push(index);
         }
-        let planner = Planner { policy: self, runs: &manifest.runs, busy_ids, capacity, now_ms };
+        let planner =
+            Planner { policy: self, runs: &manifest.runs, busy_ids, capacity, now_ms, backfilled_indexes };
         let mut descendants = FxHashMap::<&[u16], Descendants>::default();
         for (region, indexes) in &run_indexes_by_region {
             let row_count = planner.measure_runs(indexes).row_count;
@@ -187,6 +191,7 @@ struct Planner<'a> {
     busy_ids: &'a FxHashSet<ArtifactId>,
     capacity: &'a Capacity,
     now_ms: u64,
+    backfilled_indexes: &'a TextIndexes,
 }
 
 impl Planner<'_> {
@@ -258,6 +263,7 @@ impl Planner<'_> {
         let segment_count = run.shards.segments.len() as u64;
         run.info.has_older_format()
             || run.info.has_older_basis()
+            || !run.info.has_text_indexes(self.backfilled_indexes)
             || (run.info.memory_bytes.checked_div(segment_count) > Some(self.policy.max_segment_bytes)
                 && u64::from(run.row_count) / segment_count > 2 * self.capacity.segment_row_count as u64)
     }

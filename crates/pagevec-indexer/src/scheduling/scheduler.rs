@@ -1,6 +1,7 @@
 //! The event loop of one term. It starts jobs and garbage collection passes as tasks, and never awaits one.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -137,6 +138,11 @@ impl Scheduler {
         self.policy.purged_version = self.purge_verifier.select_purged_version(&head).filter(is_flushed);
         let backoff_end =
             [self.urgent_backoff.end, self.background_backoff.end].into_iter().filter(|&end| now < end).min();
+        if let Some(version) = &snapshot
+            && !version.has_log_text_indexes(&version.get_schema().list_backfilled_indexes())
+        {
+            self.flush_state.requested_version.fetch_max(head.version, Ordering::SeqCst);
+        }
         let flush = self.services.flush_policy.plan_flush(&self.flush_state, &head, now_ms);
         let is_flush_pending = flush.is_some_and(|plan| !plan.is_deferred);
         let mut wake_times = Vec::from_iter(backoff_end);

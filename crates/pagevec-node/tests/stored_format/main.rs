@@ -15,6 +15,7 @@ mod interrupted_work;
 mod open_jobs;
 mod overlays;
 mod rows;
+mod text_indexes;
 mod upgrades;
 
 use std::collections::BTreeMap;

@@ -107,6 +107,7 @@ impl QueryService {
         mut log_query: SelectQuery,
     ) -> Result<SelectReply> {
         let _stage = enter_stage(Stage::Search);
+        version.check_filter_indexes(log_query.filter.as_ref())?;
         let mode = log_query.mode.clone();
         if let Some(filter) =
             log_query.filter.take_if(|filter| version.log.get_patches().affects_filter(filter))

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Extent, PageStage, ScanQuery, SectionPage, Segment, SegmentData};
+use pagevec_index::{Extent, Filter, PageStage, ScanQuery, SectionPage, Segment, SegmentData};
 use pagevec_storage::{Environment, Priority, Retention};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::Instant;
@@ -157,7 +157,9 @@ impl SegmentServer {
             (!self.loader.has_room_for_cold_bytes(cold_bytes)).then(|| self.overflow_permits.try_acquire());
         // Without batches, a subquery whose own loads exceed `max_cold_bytes` would be refused on every attempt.
         let is_large = cold_bytes > self.loader.max_cold_bytes || matches!(overflow_permit, Some(Ok(_)));
-        if is_long || is_large || (context.operation.is_background() && reply.has_loaded) {
+        // The strings of a segment can be much larger than the segment, and only batches reserve memory for pages.
+        let has_pattern = context.operation.get_filter().is_some_and(Filter::has_pattern);
+        if is_long || is_large || has_pattern || (context.operation.is_background() && reply.has_loaded) {
             for Computation { outputs, cost, .. } in self.execute_in_batches(&context, accepted).await? {
                 reply.outputs.extend(outputs);
                 reply.cost.cpu_time += cost.cpu_time;

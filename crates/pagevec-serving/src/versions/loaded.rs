@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use pagevec_catalog::ArtifactId;
+use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
-    Basis, DEFAULT_EFFORT, EffortBoost, Filter, IndexView, LogIndex, LogView, RunTop, Schema,
+    Basis, DEFAULT_EFFORT, EffortBoost, Filter, IndexView, LogIndex, LogView, RunTop, Schema, TextIndexes,
 };
 use pagevec_storage::Reservation;
 
@@ -61,6 +62,44 @@ impl LoadedVersion {
 
     pub(super) fn get_log_memory_bytes(&self) -> u64 {
         self.log.get_entries().iter().map(|entry| entry.index.get_memory_bytes() as u64).sum()
+    }
+
+    /// Returns whether every log object has all of `indexes`.
+    pub fn has_log_text_indexes(&self, indexes: &TextIndexes) -> bool {
+        self.log.get_entries().iter().all(|entry| entry.index.get_segment().has_text_indexes(indexes))
+    }
+
+    /// Fails if some rows lack a text index that the conformed `filter` reads.
+    pub(crate) fn check_filter_indexes(&self, filter: Option<&Filter>) -> Result<()> {
+        filter.map_or(Ok(()), |filter| self.check_backfills(filter.list_backfilled_indexes()))
+    }
+
+    /// Fails unless all runs and log objects have `indexes`.
+    pub(crate) fn check_backfills(&self, indexes: TextIndexes) -> Result<()> {
+        for (name, required) in indexes {
+            let declared =
+                self.get_schema().attributes.get(&name).map(|attribute| attribute.text.get_indexes());
+            if !required.subtract(declared.unwrap_or_default()).is_empty() {
+                let message = format!(
+                    "a write cannot both enable a text index of the existing attribute {name:?} and filter by it; \
+                     update the schema first"
+                );
+                return Err(Error::new(ErrorCode::InvalidInput, message));
+            }
+            let indexes = TextIndexes::from([(name.clone(), required)]);
+            let runs = &self.index.manifest.runs;
+            let indexed_count = runs.iter().filter(|run| run.info.has_text_indexes(&indexes)).count();
+            if indexed_count < runs.len() || !self.has_log_text_indexes(&indexes) {
+                let message = format!(
+                    "the text index of attribute {name:?} is incomplete in version {}: {indexed_count} of {} runs have \
+                     it. Retry once the indexers have rewritten the earlier rows. A snapshot stays incomplete",
+                    self.head.version,
+                    runs.len()
+                );
+                return Err(Error::new(ErrorCode::Conflict, message));
+            }
+        }
+        Ok(())
     }
 
     pub fn get_effort(&self) -> u8 {

@@ -53,6 +53,7 @@ impl ChangedRow {
             {
                 None
             }
+            Filter::Text(condition) if !self.knows_attribute(&condition.attribute) => None,
             condition => Some(condition.matches(&self.id, &self.patch.values)),
         }
     }

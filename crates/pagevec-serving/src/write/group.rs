@@ -159,10 +159,13 @@ impl Group {
         let spare_bytes = (self.log_byte_limit / 2).saturating_sub(self.base.get_log_index_bytes());
         near_duplicates.truncate(spare_bytes as usize / schema.dimension.max(MIN_QUANTIZED_ROW_BYTES));
         let (delete_count, row_bytes) = (edits.deletes.len() as u32, rows.get_memory_bytes() as u64);
-        let (mut bytes, index_length) = write_log(id, &rows, edits, schema.metric, &near_duplicates);
+        let (mut bytes, index_length) =
+            write_log(id, &rows, edits, schema.metric, &near_duplicates, &schema.list_text_indexes());
         if let Some(mut filter) = delete_filter {
             // Imports without `common_attribute_hashes` cannot be checked, so their rows that lack the attribute are kept.
             filter.exclude_missing_from_ranges();
+            // See `check_imported_text_indexes`.
+            filter.assume_indexed_values();
             append_delete_filter(&self.name, id, &filter, &mut bytes);
         }
         let (length, row_count) = (bytes.len() as u64, rows.len() as u32);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use pagevec_catalog::{
     ArtifactId, ErasureProof, ImportRefusal, IndexPointer, Job, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE, Pin,
-    Publication,
+    Publication, TEXT_INDEXES_FEATURE,
 };
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Schema, WriteRequest};
@@ -186,6 +186,17 @@ pub fn adopt_schema(head: &mut Head, schema: Schema, now_ms: u64) {
         head.features.reader.insert(PARTITION_KEY_FEATURE.to_owned());
         // The runs must be converted, however small the log is.
         head.log_only_until_ms = None;
+    }
+    if head
+        .schema
+        .as_ref()
+        .is_some_and(|current| current.list_backfilled_indexes() != schema.list_backfilled_indexes())
+    {
+        // The runs and the log must be rewritten, however small the log is.
+        head.log_only_until_ms = None;
+    }
+    if !schema.list_text_indexes().is_empty() {
+        head.features.reader.insert(TEXT_INDEXES_FEATURE.into());
     }
     if head.schema.replace(schema).is_none() {
         head.created_at_ms = now_ms;

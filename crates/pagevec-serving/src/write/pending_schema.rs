@@ -3,7 +3,7 @@
 
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::limits::MAX_FILTERABLE_STRING_BYTES;
-use pagevec_index::{AttributeSchema, Schema, Value, WriteRequest};
+use pagevec_index::{AttributeSchema, Filter, Schema, Value, WriteRequest};
 
 use crate::state::{Head, ImportState, find_import, list_committed_imports};
 
@@ -31,7 +31,13 @@ fn has_long_string(request: &WriteRequest, name: &str) -> bool {
 fn reserve_types(current: &Schema, future: &Schema, request: &WriteRequest) -> Schema {
     let mut reserved = current.clone();
     for (name, pending) in &future.attributes {
-        let attribute = reserved.attributes.entry(name.clone()).or_insert(pending.attribute_type.into());
+        let attribute = reserved.attributes.entry(name.clone()).or_insert_with(|| {
+            // No visible row has the attribute, so its text options are those of a new one, and need no backfill.
+            let mut text =
+                request.schema.attributes.get(name).map(|declared| declared.text).unwrap_or_default();
+            let is_unfilterable = std::mem::take(&mut text.has_default_filterable) && !pending.filterable;
+            AttributeSchema { filterable: !is_unfilterable, text, ..pending.attribute_type.into() }
+        });
         attribute.filterable &= pending.filterable || !has_long_string(request, name);
     }
     reserved
@@ -78,8 +84,9 @@ pub fn conform_import_part(head: &Head, import: &ImportState, request: &mut Writ
     schema.attributes.retain(|name, attribute| {
         let stored = import.schema.as_ref().and_then(|schema| schema.attributes.get(name));
         let mut definitions = stored.into_iter().chain(request.schema.attributes.get(name));
-        attribute.filterable = definitions.all(|definition: &AttributeSchema| definition.filterable)
-            && (attribute.filterable || !has_long_string(request, name));
+        attribute.filterable = definitions.all(|definition: &AttributeSchema| {
+            definition.filterable && (attribute.filterable || !definition.text.has_default_filterable)
+        }) && (attribute.filterable || !has_long_string(request, name));
         attribute.is_partition_key = stored
             .into_iter()
             .chain(request.schema.attributes.get(name))
@@ -96,15 +103,35 @@ pub fn conform_write(head: &Head, request: &mut WriteRequest) -> Result<Schema> 
     };
     let mut schema = request.conform(Some(&reserve_types(current, &future, request)))?;
     check_disabled_filters(current, &schema, request, None)?;
+    let reserved = schema.clone();
     schema
         .attributes
         .retain(|name, _| current.attributes.contains_key(name) || request.writes_attribute(name));
+    let future = future.merge(&schema).map_err(|error| error.with_context("in a committed import"))?;
     // The filter also applies to imported rows, which have no column for an unfilterable attribute.
     if let Some(filter) = &mut request.delete_filter {
-        future
-            .merge(&schema)?
-            .conform_filter(filter)
-            .map_err(|error| error.with_context("in a committed import"))?;
+        future.conform_filter(filter).map_err(|error| error.with_context("in a committed import"))?;
+        check_imported_text_indexes(head, filter)?;
+        // The visible rows need no backfill for the sake of an import.
+        reserved.conform_filter(filter)?;
     }
     Ok(schema)
+}
+
+/// Fails if a committed import may have been built without a text index that the conformed `filter` reads.
+fn check_imported_text_indexes(head: &Head, filter: &Filter) -> Result<()> {
+    for (name, required) in filter.list_text_indexes() {
+        for (job_id, _) in list_committed_imports(head) {
+            let imported =
+                find_import(head, job_id)?.schema.as_ref().and_then(|schema| schema.attributes.get(&name));
+            if imported.is_some_and(|attribute| !required.subtract(attribute.text.get_indexes()).is_empty()) {
+                let message = format!(
+                    "import {job_id} was uploaded before attribute {name:?} had the text index that delete_by_filter \
+                     needs; the write is accepted once that import is published and indexed, or cancelled"
+                );
+                return Err(Error::new(ErrorCode::WriteBacklog, message));
+            }
+        }
+    }
+    Ok(())
 }

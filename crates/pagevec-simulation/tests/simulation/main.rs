@@ -34,6 +34,7 @@ mod snapshots;
 mod sparse_namespaces;
 mod store_access;
 mod stored_imports;
+mod text;
 mod unfilterable;
 mod write_availability;
 

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use pagevec_simulation::run_seed;
+use pagevec_simulation::{LabelMode, run_seed, run_seed_with_labels};
 
 const SEED_COUNT: u64 = 450;
+const TEXT_SEED_COUNT: u64 = 24;
 
 /// Runs the seeds `0..seed_count` on all cores.
 fn map_seeds<T: Send>(seed_count: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
@@ -95,6 +96,28 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         let seed_count = reports.iter().filter(|report| report.event_counts.contains_key(event)).count();
         println!("{seed_count} seeds reach {event:?}");
         assert!(seed_count * 10 >= reports.len(), "only {seed_count} seeds reach {event:?}");
+    }
+}
+
+#[test]
+fn random_seeds_keep_every_invariant_with_text_filters() {
+    let reports = map_seeds(TEXT_SEED_COUNT, |seed| {
+        run_seed_with_labels(seed, LabelMode::Indexed)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+    });
+    for event in [
+        "conditional delete",
+        "filtered search with unindexed patches",
+        "import superseded by a delete filter",
+        "patch by filter",
+        "rewritten patched row",
+        "shared filter commit",
+        "snapshot query",
+    ] {
+        assert!(
+            reports.iter().any(|report| report.event_counts.contains_key(event)),
+            "no seed reaches {event:?}"
+        );
     }
 }
 

@@ -1,9 +1,12 @@
 //! Validation of a filter against a schema.
 
-use super::{Filter, Operator};
+use std::sync::Arc;
+
+use super::{Filter, Operator, TextCondition};
 use crate::rows::datetime::has_submilliseconds;
 use crate::rows::limits::{
-    MAX_FILTER_DEPTH, MAX_FILTER_ID_COUNT, MAX_FILTER_NODE_COUNT, MAX_FILTER_VALUE_COUNT,
+    MAX_FILTER_DEPTH, MAX_FILTER_ID_COUNT, MAX_FILTER_NODE_COUNT, MAX_FILTER_PATTERN_COUNT,
+    MAX_FILTER_TOKEN_COUNT, MAX_FILTER_VALUE_COUNT,
 };
 use crate::rows::{ID_FIELD, InvalidInput, RowId, ScalarType, Schema, Value, abbreviate_text, ensure_input};
 
@@ -12,13 +15,13 @@ impl Schema {
     ///
     /// An unknown attribute is an error: with a misspelled name, `Lt` and `NotEq` would match every row.
     pub fn conform_filter(&self, filter: &mut Filter) -> Result<(), InvalidInput> {
-        let mut validator = Validator { schema: self, node_count: 0, value_count: 0, id_count: 0 };
+        let mut validator = Validator::new(self);
         validator.conform_node(filter, 1).map_err(|error| error.with_context("filter"))
     }
 
     /// Does the part of [`Self::conform_filter`] that can take long, so that a later call of it is short.
     pub fn conform_id_conditions(&self, filter: &mut Filter) -> Result<(), InvalidInput> {
-        let mut validator = Validator { schema: self, node_count: 0, value_count: 0, id_count: 0 };
+        let mut validator = Validator::new(self);
         validator.conform_id_nodes(filter).map_err(|error| error.with_context("filter"))
     }
 }
@@ -28,9 +31,15 @@ struct Validator<'a> {
     node_count: usize,
     value_count: usize,
     id_count: usize,
+    pattern_count: usize,
+    token_count: usize,
 }
 
-impl Validator<'_> {
+impl<'a> Validator<'a> {
+    fn new(schema: &'a Schema) -> Self {
+        Self { schema, node_count: 0, value_count: 0, id_count: 0, pattern_count: 0, token_count: 0 }
+    }
+
     fn conform_id_nodes(&mut self, filter: &mut Filter) -> Result<(), InvalidInput> {
         match filter {
             Filter::And(children) | Filter::Or(children) => {
@@ -38,7 +47,7 @@ impl Validator<'_> {
             }
             Filter::Not(child) => self.conform_id_nodes(child),
             Filter::Compare { attribute, .. } if attribute == ID_FIELD => self.conform_node(filter, 1),
-            Filter::Compare { .. } | Filter::IdIn(_) => Ok(()),
+            Filter::Compare { .. } | Filter::IdIn(_) | Filter::Text(_) => Ok(()),
         }
     }
 
@@ -67,6 +76,10 @@ impl Validator<'_> {
                 }
                 Ok(())
             }
+            Filter::Text(condition) => self.conform_text_condition(condition).map_err(|error| {
+                let name = abbreviate_text(&condition.attribute);
+                error.with_context(format_args!("{} on {name:?}", condition.get_operator_name()))
+            }),
             Filter::Compare { attribute, operator, value } => {
                 let (name, operator) = (abbreviate_text(&attribute), *operator);
                 let add_context =
@@ -83,6 +96,24 @@ impl Validator<'_> {
                 Ok(())
             }
         }
+    }
+
+    fn conform_text_condition(&mut self, condition: &mut Arc<TextCondition>) -> Result<(), InvalidInput> {
+        condition.conform_to(self.schema)?;
+        if condition.is_pattern() {
+            self.pattern_count += 1;
+        } else {
+            self.token_count += condition.count_conditions();
+        }
+        ensure_input!(
+            self.pattern_count <= MAX_FILTER_PATTERN_COUNT,
+            "more than {MAX_FILTER_PATTERN_COUNT} patterns"
+        );
+        ensure_input!(
+            self.token_count <= MAX_FILTER_TOKEN_COUNT,
+            "more than {MAX_FILTER_TOKEN_COUNT} tokens"
+        );
+        Ok(())
     }
 
     fn conform_attribute_condition(

@@ -21,7 +21,7 @@ impl Filter {
         match self {
             Self::And(children) | Self::Or(children) => children.iter().any(Self::has_condition),
             Self::Not(child) => child.has_condition(),
-            Self::Compare { .. } | Self::IdIn(_) => true,
+            Self::Compare { .. } | Self::IdIn(_) | Self::Text(_) => true,
         }
     }
 
@@ -41,6 +41,7 @@ impl Filter {
                 value.as_ref()?.get_elements().is_empty().then_some(operator.decompose().1)
             }
             Self::IdIn(set) => set.get_ids().is_empty().then_some(false),
+            Self::Text(_) => None,
         }
     }
 
@@ -69,7 +70,7 @@ impl Filter {
                 };
                 BTreeSet::from([attribute])
             }
-            Self::Compare { .. } | Self::IdIn(_) => BTreeSet::new(),
+            Self::Compare { .. } | Self::IdIn(_) | Self::Text(_) => BTreeSet::new(),
         }
     }
 }

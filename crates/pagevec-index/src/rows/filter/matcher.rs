@@ -27,7 +27,7 @@ impl Filter {
             Self::And(children) | Self::Or(children) => children.iter_mut().for_each(Self::sort_operands),
             Self::Not(child) => child.sort_operands(),
             Self::Compare { value: Some(Value::Array(list)), .. } => list.sort_by(compare_scalars),
-            Self::Compare { .. } | Self::IdIn(_) => {}
+            Self::Compare { .. } | Self::IdIn(_) | Self::Text(_) => {}
         }
     }
 }

@@ -10,6 +10,7 @@ mod matcher;
 mod paged;
 mod patched;
 mod resolve;
+mod text;
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -23,6 +24,8 @@ pub use matcher::RowMatcher;
 pub(crate) use paged::{IdCondition, PagedKeys, PatchedMatches};
 pub use patched::RewriteCache;
 pub use resolve::ResolvedFilter;
+pub use text::TextCondition;
+pub(crate) use text::TextMatcher;
 
 use super::{Attributes, ID_FIELD, InvalidInput, RowId, Value, abbreviate_text};
 
@@ -40,6 +43,7 @@ pub enum Filter {
     },
     /// Membership in a set of ids, which may be large.
     IdIn(Arc<IdSet>),
+    Text(Arc<TextCondition>),
 }
 
 /// The operator of a condition. A missing value sorts before all others, so `Lt` and `Lte` match it.
@@ -106,7 +110,11 @@ impl FromStr for Operator {
     fn from_str(name: &str) -> Result<Self, InvalidInput> {
         Self::ALL.into_iter().find(|operator| format!("{operator:?}") == name).ok_or_else(|| {
             let name = abbreviate_text(name);
-            InvalidInput::new(format!("operator {name:?} is not supported, expected one of {:?}", Self::ALL))
+            InvalidInput::new(format!(
+                "operator {name:?} is not supported, expected one of {:?} or [{}]",
+                Self::ALL,
+                TextCondition::OPERATOR_NAMES.join(", ")
+            ))
         })
     }
 }
@@ -122,7 +130,13 @@ impl Filter {
         Self::IdIn(Arc::new(IdSet::new(ids)))
     }
 
-    /// The attributes whose columns evaluation needs.
+    /// Returns the attributes whose columns the evaluation needs. A text condition has sections of its own.
+    pub(crate) fn list_column_names(&self) -> BTreeSet<&str> {
+        let comparisons = self.list_conditions().into_iter().filter(|leaf| !matches!(leaf, Self::Text(_)));
+        comparisons.flat_map(Self::list_attribute_names).collect()
+    }
+
+    /// Returns the attributes on which the result depends.
     pub fn list_attribute_names(&self) -> BTreeSet<&str> {
         match self {
             Self::And(children) | Self::Or(children) => {
@@ -130,6 +144,7 @@ impl Filter {
             }
             Self::Not(child) => child.list_attribute_names(),
             Self::Compare { attribute, .. } if attribute != ID_FIELD => BTreeSet::from([attribute.as_str()]),
+            Self::Text(condition) => BTreeSet::from([condition.attribute.as_str()]),
             Self::Compare { .. } | Self::IdIn(_) => BTreeSet::new(),
         }
     }
@@ -147,6 +162,7 @@ impl Filter {
             }
             // Its first use builds a table. See `journal/client-isolation.md`.
             Self::IdIn(set) => 1 + set.get_ids().len() / IDS_PER_CONDITION,
+            Self::Text(condition) => condition.count_conditions(),
         }
     }
 
@@ -157,6 +173,7 @@ impl Filter {
         let count_conditions =
             |leaf: &Self| if let Self::IdIn(_) = leaf { 1 } else { leaf.count_conditions() };
         self.list_conditions().into_iter().map(count_conditions).sum::<usize>() > MAX_INLINE_CONDITION_COUNT
+            || !self.list_text_conditions().is_empty()
     }
 
     /// Estimated bytes of memory that the filter occupies.
@@ -171,6 +188,7 @@ impl Filter {
                         .map_or(0, |value| size_of_val(value.get_elements()) + value.get_logical_bytes())
             }
             Self::IdIn(set) => set.get_ids().iter().map(RowId::get_memory_bytes).sum(),
+            Self::Text(condition) => condition.get_memory_bytes(),
         };
         size_of::<Self>() + heap_bytes
     }
@@ -187,6 +205,7 @@ impl Filter {
             Self::Or(children) => children.iter().any(evaluate_child),
             Self::Not(child) => !evaluate_child(child),
             Self::IdIn(ids) => ids.contains(id),
+            Self::Text(condition) => condition.matches_value(attributes.get(&condition.attribute)),
             Self::Compare { attribute, operator, value } if attribute == ID_FIELD => {
                 compare_values(Some(&id.clone().into()), *operator, value.as_ref(), search_list)
             }

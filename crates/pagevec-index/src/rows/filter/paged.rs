@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Filter, IdSet, Test};
+use super::{Filter, IdSet, Test, TextCondition};
 use crate::rows::columns::{Key, RowMask};
 use crate::rows::{ID_FIELD, RowId};
 
@@ -26,19 +26,22 @@ pub trait PagedKeys {
     /// Evaluates `condition`, which compares `attribute`. Returns `None` if no overlay changes that attribute.
     fn match_patched_rows(&self, attribute: &str, condition: &Filter) -> Option<PatchedMatches>;
 
+    /// Returns the rows that satisfy `condition`, with their overlay applied.
+    fn match_text(&self, condition: &TextCondition) -> RowMask;
+
     /// Returns the index of `key` in the dictionary of `attribute`, or as the error the number of smaller keys.
     fn search_dictionary(&self, attribute: &str, key: Key<'_>) -> Option<Result<u64, u64>>;
 }
 
 impl Filter {
-    /// Returns the `Compare` and `IdIn` nodes.
+    /// Returns the leaves.
     pub(crate) fn list_conditions(&self) -> Vec<&Self> {
         match self {
             Self::And(children) | Self::Or(children) => {
                 children.iter().flat_map(Self::list_conditions).collect()
             }
             Self::Not(child) => child.list_conditions(),
-            Self::Compare { .. } | Self::IdIn(_) => vec![self],
+            Self::Compare { .. } | Self::IdIn(_) | Self::Text(_) => vec![self],
         }
     }
 

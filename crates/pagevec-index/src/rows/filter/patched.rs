@@ -69,7 +69,11 @@ impl Filter {
             if !part.is_affected_by(patches) {
                 return Some(part);
             }
-            let max_bytes = if matches!(part, Self::Compare { .. }) { usize::MAX } else { max_part_bytes };
+            let max_bytes = if matches!(part, Self::Compare { .. } | Self::Text(_)) {
+                usize::MAX
+            } else {
+                max_part_bytes
+            };
             let Some(result) = part.clone().split_by_patch(patches, cache, max_bytes) else {
                 return part.rewrite_parts(patches, cache, max_part_bytes, remaining_bytes);
             };
@@ -106,7 +110,7 @@ impl Filter {
                 size_of::<Self>() + children.iter().map(Self::count_cloned_bytes).sum::<usize>()
             }
             Self::Not(child) => size_of::<Self>() + child.count_cloned_bytes(),
-            Self::Compare { .. } => self.get_memory_bytes(),
+            Self::Compare { .. } | Self::Text(_) => self.get_memory_bytes(),
             Self::IdIn(_) => size_of::<Self>(),
         }
     }
@@ -157,6 +161,9 @@ impl Filter {
 
     /// Returns the result of this node, if it compares an attribute that `patch` changes. Its list must be sorted.
     fn evaluate_patch(&self, patch: &Patch) -> Option<bool> {
+        if let Self::Text(condition) = self {
+            return Some(condition.matches_value(patch.get_change(&condition.attribute)?));
+        }
         let Self::Compare { attribute, operator, value } = self else { return None };
         Some(compare_values(patch.get_change(attribute)?, *operator, value.as_ref(), search_sorted_list))
     }

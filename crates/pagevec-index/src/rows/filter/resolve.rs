@@ -35,7 +35,8 @@ enum Node<'a> {
 }
 
 impl Filter {
-    /// Binds a conformed filter to a segment. `get_column` returns `None` for an attribute that no row has.
+    /// Binds a conformed filter without text conditions to a segment. `get_column` returns `None` for an attribute
+    /// that no row has.
     pub fn resolve<'a>(
         &'a self,
         ids: &'a IdColumn,
@@ -62,6 +63,9 @@ impl Filter {
             Self::Or(children) => Node::combine_all(children.iter().map(resolve_child), false),
             Self::Not(child) => resolve_child(child).negate_if(true),
             Self::IdIn(set) => ids.map_or_else(resolve_paged_ids, |ids| resolve_id_set(ids, set)),
+            Self::Text(condition) => {
+                Node::from_rows(pages.expect("a text condition needs pages").match_text(condition))
+            }
             Self::Compare { attribute, operator, value } => {
                 let (test, is_negated) = operator.decompose();
                 let node = match (attribute.as_str(), value) {

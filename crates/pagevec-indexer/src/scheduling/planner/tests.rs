@@ -43,6 +43,7 @@ fn plan(manifest: &Manifest, busy_ids: &[ArtifactId]) -> Vec<(Vec<usize>, bool)>
         &busy_ids.iter().copied().collect(),
         &CAPACITY,
         POLICY.erasure_delay_ms + 100,
+        &Default::default(),
     );
     compactions.into_iter().map(|compaction| (compaction.run_indexes, compaction.is_push_down)).collect()
 }
@@ -116,7 +117,9 @@ fn create_equal_leaves(row_counts: &[u32]) -> Manifest {
 }
 
 fn count_jittered_compactions(manifest: &Manifest, now_ms: u64) -> usize {
-    JITTERED_POLICY.plan_compactions(manifest, &FxHashSet::default(), &CAPACITY, now_ms).len()
+    JITTERED_POLICY
+        .plan_compactions(manifest, &FxHashSet::default(), &CAPACITY, now_ms, &Default::default())
+        .len()
 }
 
 /// Asserts that `due_counts` rises from none to all of the leaves in four similar steps.
@@ -176,7 +179,8 @@ fn converts_a_limited_number_of_outdated_runs_at_once() {
         create_manifest(&[(&[0], 70), (&[1], 70), (&[2], 70), (&[3], 70), (&[4], 70), (&[5], 70)]);
     manifest.runs.iter_mut().for_each(|run| run.info.frame_version = 0);
     let policy = CompactionPolicy { max_conversion_count: 4, ..POLICY };
-    let compactions = policy.plan_compactions(&manifest, &[1].into_iter().collect(), &CAPACITY, 0);
+    let compactions =
+        policy.plan_compactions(&manifest, &[1].into_iter().collect(), &CAPACITY, 0, &Default::default());
     assert_eq!(Vec::from_iter(list_input_runs(&compactions, &manifest).map(|run| run.id)), [0, 2, 3]);
 }
 
@@ -185,7 +189,8 @@ fn batches_compactions_outside_the_root_up_to_a_row_count() {
     let mut manifest =
         create_manifest(&[(&[], 1), (&[0], 300), (&[1], 400), (&[2], 900), (&[3], 50), (&[4], 50)]);
     manifest.runs.iter_mut().for_each(|run| run.deletes.insert_positions(&[0].into(), 0));
-    let compactions = POLICY.plan_compactions(&manifest, &FxHashSet::default(), &CAPACITY, u64::MAX);
+    let compactions =
+        POLICY.plan_compactions(&manifest, &FxHashSet::default(), &CAPACITY, u64::MAX, &Default::default());
     let list_batches = |max_row_count| -> Vec<Vec<ArtifactId>> {
         let batches = batch_compactions(compactions.clone(), &manifest, max_row_count);
         batches.iter().map(|batch| list_input_runs(batch, &manifest).map(|run| run.id).collect()).collect()
@@ -199,8 +204,11 @@ fn compactions_of_the_root_leave_a_slot_to_its_descendants() {
     let manifest = create_manifest(&[(&[], 900), (&[0], 500), (&[0], 500), (&[1], 500)]);
     for (busy_ids, expected_regions) in [(vec![], [vec![0], vec![]]), (vec![3], [vec![], vec![0]])] {
         let busy_ids = busy_ids.into_iter().collect();
-        let mut batches =
-            batch_compactions(POLICY.plan_compactions(&manifest, &busy_ids, &CAPACITY, 0), &manifest, 0);
+        let mut batches = batch_compactions(
+            POLICY.plan_compactions(&manifest, &busy_ids, &CAPACITY, 0, &Default::default()),
+            &manifest,
+            0,
+        );
         prioritize_descendants(&mut batches, &manifest, &busy_ids);
         assert_eq!(Vec::from_iter(batches.iter().map(|batch| batch[0].region.clone())), expected_regions);
     }

@@ -136,6 +136,7 @@ impl QueryService {
         request: SearchRequest,
         offset: usize,
     ) -> Result<Search> {
+        version.check_filter_indexes(request.filter.as_ref())?;
         let filter = match request.filter.clone() {
             Some(filter) if version.log.get_patches().affects_filter(&filter) && filter.is_costly() => {
                 let log = version.log.clone();

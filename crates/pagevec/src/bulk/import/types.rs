@@ -29,8 +29,8 @@ pub struct TypeOptions {
 #[derive(Clone, Debug, Default)]
 pub struct DeclaredSchema {
     pub typed: SchemaUpdate,
-    /// Whether each attribute that is declared without a type is filterable.
-    untyped: BTreeMap<String, bool>,
+    /// The options of each attribute that is declared without a type.
+    untyped: BTreeMap<String, AttributeSchema>,
     pub filterable_names: Vec<String>,
 }
 
@@ -44,8 +44,7 @@ pub fn parse_schema_flag(text: &str) -> anyhow::Result<DeclaredSchema> {
         }
     }
     let mut typed = SchemaUpdate::from_json(&json)?;
-    let untyped = untyped_names.iter().filter_map(|name| typed.attributes.remove_entry(name));
-    let untyped = untyped.map(|(name, attribute)| (name, attribute.filterable)).collect();
+    let untyped = untyped_names.iter().filter_map(|name| typed.attributes.remove_entry(name)).collect();
     Ok(DeclaredSchema { typed, untyped, filterable_names: list_filterable_names(&json) })
 }
 
@@ -92,18 +91,19 @@ impl TypeOptions {
             stored.attributes.extend(schema.attributes.clone());
         }
         stored.attributes.extend(typed.attributes.clone());
-        for (name, &filterable) in untyped {
+        for (name, &declared) in untyped {
             if let Some(attribute) = stored.attributes.get_mut(name) {
-                attribute.filterable &= filterable;
+                attribute.filterable &= declared.filterable;
+                if !declared.text.is_empty() {
+                    attribute.text = declared.text;
+                }
                 continue;
             }
             // Validation would infer a filterable string, and refuse a long one. It can infer every other type.
             let mut values = rows.iter().filter_map(|row| row.get(name));
             if let Some(value) = values.find(|value| matches!(value.get_elements(), [Value::Text(_), ..])) {
                 let attribute_type = AttributeType { scalar: ScalarType::Text, is_array: value.is_array() };
-                stored
-                    .attributes
-                    .insert(name.clone(), AttributeSchema { filterable, ..attribute_type.into() });
+                stored.attributes.insert(name.clone(), AttributeSchema { attribute_type, ..declared });
             }
         }
         stored.metric = self.metric.or(stored.metric);
@@ -114,13 +114,16 @@ impl TypeOptions {
 
     /// Applies the entries without a type to the inferred `schema`.
     pub fn apply_untyped_entries(&self, schema: &mut Schema) -> anyhow::Result<()> {
-        for (name, filterable) in &self.schema.untyped {
-            let attribute = schema.attributes.get_mut(name).with_context(|| {
+        for (name, &declared) in &self.schema.untyped {
+            let attribute = schema.attributes.get(name).with_context(|| {
                 format!(
                     "--schema needs a \"type\" for {name:?}, because the first rows have no such attribute"
                 )
             })?;
-            attribute.filterable &= filterable;
+            schema.declare_attribute(
+                name,
+                AttributeSchema { attribute_type: attribute.attribute_type, ..declared },
+            )?;
         }
         Ok(())
     }

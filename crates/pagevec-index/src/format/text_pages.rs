@@ -1,0 +1,239 @@
+//! The pages of the text indexes of a segment, and their writer. See `journal/text-indexes.md`.
+//!
+//! The names of fields are the stored format: see `docs/format.md`.
+
+use std::ops::Range;
+
+use pagevec_text::{IndexHeader, Pattern, TextIndex, build_index};
+use pagevec_vector::PodVec;
+use serde::{Deserialize, Serialize};
+
+use super::frame::{FrameKind, FrameReader, HEADER_BYTES, begin_frame, decode_page, encode_page};
+use super::section::Residency;
+use super::section_writer::SectionWriter;
+use super::{
+    Extent, FormatError, PageList, SectionDirectory, SectionKind, are_valid_offsets, get_offset_range,
+};
+use crate::rows::RowMask;
+use crate::{Attributes, TextIndexes, Value};
+
+/// The bytes of an index's body in each frame but the last.
+const POSTINGS_FRAME_BYTES: usize = 16 << 10;
+/// A body up to this size is in the page of its terms, which saves a read round.
+const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
+/// A page of strings ends once it has this size.
+const STRING_PAGE_BYTES: usize = 512 << 10;
+
+#[derive(Serialize, Deserialize)]
+struct StoredTerms {
+    header: IndexHeader,
+    /// Empty if the segment has a section of postings.
+    #[serde(with = "serde_bytes")]
+    body: Vec<u8>,
+}
+
+/// The term dictionary and the row lengths of an inverted index.
+#[derive(Debug)]
+pub struct TermsPage {
+    pub(super) extent: Extent,
+    pub(super) index: TextIndex,
+    pub(super) inline_body: Vec<u8>,
+}
+
+/// Consecutive frames of the body of an inverted index.
+#[derive(Debug)]
+pub struct PostingsPage {
+    pub(super) extent: Extent,
+    bytes: Vec<u8>,
+}
+
+/// The strings of consecutive rows.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StringsPage {
+    #[serde(skip)]
+    pub(super) extent: Extent,
+    /// The row of each string.
+    rows: PodVec<u32>,
+    /// The strings as ranges of `text`.
+    offsets: PodVec<u32>,
+    text: String,
+}
+
+#[derive(Debug)]
+pub enum TextPage {
+    Terms(TermsPage),
+    Postings(PostingsPage),
+    Strings(StringsPage),
+}
+
+impl TextPage {
+    pub(super) const FRAME_KINDS: [FrameKind; 3] =
+        [FrameKind::Terms, FrameKind::Postings, FrameKind::Strings];
+
+    /// `kind` is the one of [`Self::FRAME_KINDS`] that the first frame has.
+    pub(super) fn decode(kind: FrameKind, extent: &Extent, bytes: &[u8]) -> Result<Self, FormatError> {
+        match kind {
+            FrameKind::Terms => {
+                let StoredTerms { header, body } = decode_page(kind, extent, bytes)?;
+                let index =
+                    TextIndex::open(header).map_err(|error| FormatError::new(extent, error.to_string()))?;
+                Ok(Self::Terms(TermsPage { extent: *extent, index, inline_body: body }))
+            }
+            FrameKind::Postings => {
+                let mut frames = FrameReader::new(extent, bytes);
+                let mut body = Vec::with_capacity(bytes.len());
+                for _ in 0..bytes.len().div_ceil(HEADER_BYTES + POSTINGS_FRAME_BYTES) {
+                    body.extend_from_slice(frames.read_next(kind)?.payload);
+                }
+                Ok(Self::Postings(PostingsPage { extent: *extent, bytes: body }))
+            }
+            _ => {
+                let page = StringsPage { extent: *extent, ..decode_page(kind, extent, bytes)? };
+                FormatError::ensure(page.is_well_formed(), extent, "the strings are malformed")?;
+                Ok(Self::Strings(page))
+            }
+        }
+    }
+
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Terms(page) => page.index.get_memory_bytes() + page.inline_body.len(),
+                Self::Postings(page) => page.bytes.capacity(),
+                Self::Strings(page) => page.measure_bytes(),
+            }
+    }
+}
+
+impl PostingsPage {
+    /// Returns the frames of `section` that hold `range` of the body.
+    pub(super) fn locate_range(section: &Extent, range: Range<usize>) -> Extent {
+        let get_frame_offset = |index: usize| (index * (HEADER_BYTES + POSTINGS_FRAME_BYTES)) as u64;
+        let start = get_frame_offset(range.start / POSTINGS_FRAME_BYTES);
+        let end = get_frame_offset(range.end.div_ceil(POSTINGS_FRAME_BYTES)).min(section.length);
+        Extent { offset: section.offset + start, length: end.saturating_sub(start), ..*section }
+    }
+
+    /// Returns `range` of the body that `section` holds, if this page has it.
+    pub(super) fn find_range(&self, section: &Extent, range: Range<usize>) -> Option<&[u8]> {
+        let offset = section.contains(&self.extent).then(|| self.extent.offset - section.offset)?;
+        let start = offset as usize / (HEADER_BYTES + POSTINGS_FRAME_BYTES) * POSTINGS_FRAME_BYTES;
+        self.bytes.get(range.start.checked_sub(start)?..range.end - start)
+    }
+}
+
+impl StringsPage {
+    fn new() -> Self {
+        Self {
+            extent: Extent::default(),
+            rows: PodVec::default(),
+            offsets: PodVec(vec![0]),
+            text: String::new(),
+        }
+    }
+
+    fn measure_bytes(&self) -> usize {
+        self.text.len() + size_of_val(&self.rows[..]) + size_of_val(&self.offsets[..])
+    }
+
+    fn is_well_formed(&self) -> bool {
+        are_valid_offsets(&self.offsets, self.text.len())
+            && self.offsets.len() == self.rows.len() + 1
+            && self.offsets.iter().all(|&offset| self.text.is_char_boundary(offset as usize))
+    }
+
+    /// Adds the rows with a string that matches `pattern` to `matches`.
+    pub(super) fn match_rows(&self, pattern: &Pattern, matches: &mut RowMask) {
+        for (index, &row) in self.rows.iter().enumerate() {
+            if pattern.matches([&self.text[get_offset_range(&self.offsets, index)]]) {
+                matches.insert_row(row as usize);
+            }
+        }
+    }
+}
+
+/// A section as unsealed frames. It has none if no row has a string.
+pub(super) struct TextSection {
+    kind: SectionKind,
+    field: String,
+    frames: Vec<Vec<u8>>,
+}
+
+/// Builds `indexes` for the `rows` of one segment.
+pub(super) fn encode_text_sections<'a>(
+    indexes: &TextIndexes,
+    rows: impl Iterator<Item = &'a Attributes> + Clone,
+) -> Vec<TextSection> {
+    let mut sections = Vec::new();
+    for (name, index_set) in indexes {
+        let row_strings = rows.clone().map(|row| row.get(name).into_iter().flat_map(Value::list_strings));
+        let mut push_section =
+            |kind, frames| sections.push(TextSection { kind, field: name.clone(), frames });
+        if index_set.has_strings {
+            push_section(SectionKind::Strings, encode_strings(row_strings.clone()));
+        }
+        let Some(options) = index_set.tokens else { continue };
+        if row_strings.clone().flatten().next().is_none() {
+            push_section(SectionKind::Terms, Vec::new());
+            continue;
+        }
+        let (header, mut body) = build_index(options, row_strings);
+        if body.len() > MAX_INLINE_BODY_BYTES {
+            push_section(SectionKind::Postings, encode_postings(&std::mem::take(&mut body)));
+        }
+        push_section(
+            SectionKind::Terms,
+            vec![encode_page(FrameKind::Terms, &StoredTerms { header, body }, 0)],
+        );
+    }
+    sections
+}
+
+fn encode_postings(body: &[u8]) -> Vec<Vec<u8>> {
+    let encode_frame = |payload: &[u8]| {
+        let mut frame = Vec::with_capacity(HEADER_BYTES + payload.len());
+        begin_frame(FrameKind::Postings, &mut frame);
+        frame.extend_from_slice(payload);
+        frame
+    };
+    body.chunks(POSTINGS_FRAME_BYTES).map(encode_frame).collect()
+}
+
+fn encode_strings<'a>(row_strings: impl Iterator<Item = impl Iterator<Item = &'a str>>) -> Vec<Vec<u8>> {
+    let mut strings =
+        row_strings.zip(0..).flat_map(|(strings, row)| strings.map(move |text| (row, text))).peekable();
+    let mut frames = Vec::new();
+    let mut page = StringsPage::new();
+    while let Some((row, text)) = strings.next() {
+        page.text.push_str(text);
+        page.rows.push(row);
+        page.offsets.push(page.text.len() as u32);
+        if page.measure_bytes() >= STRING_PAGE_BYTES || strings.peek().is_none() {
+            frames.push(encode_page(FrameKind::Strings, &page, page.measure_bytes()));
+            page = StringsPage::new();
+        }
+    }
+    frames
+}
+
+impl SectionWriter {
+    pub(super) fn write_text_sections(
+        &mut self,
+        directory: &mut SectionDirectory,
+        sections: Vec<TextSection>,
+    ) {
+        for TextSection { kind, field, frames } in sections {
+            let residency = if frames.is_empty() {
+                Residency::Empty
+            } else if kind == SectionKind::Postings {
+                // Its frames have equal lengths, so the directory needs only their union.
+                let pages = PageList::new(&self.append_frames(frames));
+                PageList::new(&[pages.join_extents(0..pages.count_pages())]).into()
+            } else {
+                let extents = frames.into_iter().flat_map(|frame| self.append_frames(vec![frame]));
+                PageList::new(&Vec::from_iter(extents)).into()
+            };
+            directory.insert_section(kind, &field, residency);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Names the pages that text conditions need in one segment, and evaluates the conditions on them.
+
+use std::ops::Range;
+
+use pagevec_text::{PostingsSource, TextIndex};
+
+use super::text_pages::{PostingsPage, TermsPage, TextPage};
+use super::{Extent, FormatError, PageList, SectionKind, Segment, SegmentData};
+use crate::rows::{RowMask, TextCondition, TextMatcher};
+use crate::{Filter, TextIndexes};
+
+/// The inverted index of one attribute of one segment, with the postings that a request has loaded.
+pub(crate) struct LoadedTextIndex<'a> {
+    terms: &'a TermsPage,
+    /// `None` if the body is inline.
+    postings_section: Option<Extent>,
+    data: &'a SegmentData,
+}
+
+impl LoadedTextIndex<'_> {
+    /// Calls `read` with the index, and converts its error.
+    pub fn read_index<T, E: ToString>(
+        &self,
+        read: impl FnOnce(&TextIndex) -> Result<T, E>,
+    ) -> Result<T, FormatError> {
+        read(&self.terms.index).map_err(|error| FormatError::new(&self.terms.extent, error.to_string()))
+    }
+
+    /// Returns the pages that hold `ranges` of the body.
+    pub fn locate_ranges(&self, ranges: Vec<Range<usize>>) -> impl Iterator<Item = Extent> {
+        ranges
+            .into_iter()
+            .filter_map(|range| Some(PostingsPage::locate_range(&self.postings_section?, range)))
+    }
+}
+
+impl PostingsSource for LoadedTextIndex<'_> {
+    fn find_bytes(&self, range: Range<usize>) -> Option<&[u8]> {
+        let Some(section) = &self.postings_section else { return self.terms.inline_body.get(range) };
+        self.data.list_text_pages().find_map(|page| match page {
+            TextPage::Postings(page) => page.find_range(section, range.clone()),
+            _ => None,
+        })
+    }
+}
+
+impl TextCondition {
+    fn get_section_kind(&self) -> SectionKind {
+        if self.is_pattern() { SectionKind::Strings } else { SectionKind::Terms }
+    }
+}
+
+/// Sorts `extents`, and removes duplicates.
+pub(crate) fn deduplicate_extents(mut extents: Vec<Extent>) -> Vec<Extent> {
+    extents.sort_unstable();
+    extents.dedup();
+    extents
+}
+
+impl Segment {
+    /// Returns whether the segment was written with all of `indexes`, or has no rows.
+    pub fn has_text_indexes(&self, indexes: &TextIndexes) -> bool {
+        self.get_row_count() == 0
+            || indexes.iter().all(|(name, set)| {
+                (set.tokens.is_none() || self.sections.has_section(SectionKind::Terms, name))
+                    && (!set.has_strings || self.sections.has_section(SectionKind::Strings, name))
+            })
+    }
+
+    /// Returns the pages of terms and of strings that `filter` needs.
+    pub(super) fn list_text_pages(&self, filter: &Filter) -> Vec<Extent> {
+        let conditions = filter.list_text_conditions().into_iter();
+        let sections = conditions.filter_map(|condition| {
+            self.sections.find_pages(condition.get_section_kind(), &condition.attribute)
+        });
+        deduplicate_extents(sections.flat_map(PageList::list_extents).collect())
+    }
+}
+
+impl SegmentData {
+    fn list_text_pages(&self) -> impl Iterator<Item = &TextPage> {
+        self.pages.iter().filter_map(|page| page.get_text())
+    }
+
+    /// Returns `None` if the segment has no inverted index of the attribute `name`, or an empty one.
+    pub(crate) fn open_text_index(&self, name: &str) -> Result<Option<LoadedTextIndex<'_>>, FormatError> {
+        let find_extent =
+            |kind| self.segment.sections.find_pages(kind, name).map(|pages| pages.get_extent(0));
+        let Some(extent) = find_extent(SectionKind::Terms) else { return Ok(None) };
+        let terms = self.list_text_pages().find_map(|page| match page {
+            TextPage::Terms(page) if page.extent == extent => Some(page),
+            _ => None,
+        });
+        let terms = terms
+            .ok_or_else(|| FormatError::new(&extent, format!("the terms of {name:?} are not loaded")))?;
+        Ok(Some(LoadedTextIndex { terms, postings_section: find_extent(SectionKind::Postings), data: self }))
+    }
+
+    /// Returns the pages of postings that `filter` needs. The pages of its terms must be loaded.
+    pub(crate) fn list_postings_pages(&self, filter: &Filter) -> Result<Vec<Extent>, FormatError> {
+        let mut extents = Vec::new();
+        for condition in filter.list_text_conditions().into_iter().filter(|condition| !condition.is_pattern())
+        {
+            if let TextMatcher::Tokens(query) = self.compile_condition(condition)?
+                && let Some(loaded) = self.open_text_index(&condition.attribute)?
+            {
+                extents.extend(loaded.locate_ranges(loaded.read_index(|index| index.list_ranges(query))?));
+            }
+        }
+        Ok(deduplicate_extents(extents))
+    }
+
+    fn compile_condition<'a>(&self, condition: &'a TextCondition) -> Result<&'a TextMatcher, FormatError> {
+        condition.get_matcher().map_err(|error| FormatError::new(&self.segment.page, error.to_string()))
+    }
+
+    /// Returns the rows whose stored value satisfies `condition`.
+    pub(super) fn match_text(&self, condition: &TextCondition) -> Result<RowMask, FormatError> {
+        let Segment { sections, page, .. } = &*self.segment;
+        let name = &condition.attribute;
+        let row_count = self.segment.get_row_count() as usize;
+        if condition.is_backfilled
+            && row_count > 0
+            && !sections.has_section(condition.get_section_kind(), name)
+        {
+            return Err(FormatError::new(page, format!("the segment has no text index of {name:?}")));
+        }
+        let mut matches = RowMask::from_words(row_count, |_| 0);
+        match self.compile_condition(condition)? {
+            TextMatcher::Tokens(query) => {
+                if let Some(loaded) = self.open_text_index(name)? {
+                    matches.insert_all(&RowMask {
+                        words: loaded.read_index(|index| index.match_rows(query, &loaded))?,
+                    });
+                    matches.truncate_rows(row_count);
+                }
+            }
+            TextMatcher::Pattern(pattern) => {
+                for extent in sections
+                    .find_pages(SectionKind::Strings, name)
+                    .into_iter()
+                    .flat_map(PageList::list_extents)
+                {
+                    let strings = self.list_text_pages().find_map(|page| match page {
+                        TextPage::Strings(page) if page.extent == extent => Some(page),
+                        _ => None,
+                    });
+                    strings
+                        .ok_or_else(|| {
+                            FormatError::new(&extent, format!("the strings of {name:?} are not loaded"))
+                        })?
+                        .match_rows(pattern, &mut matches);
+                }
+            }
+        }
+        Ok(matches)
+    }
+}

@@ -1,0 +1,235 @@
+//! Conditions on the tokens of a string attribute, and on its match with a pattern.
+//!
+//! The names of fields and variants are the stored format: see `docs/format.md`.
+
+use std::sync::{Arc, OnceLock};
+
+use pagevec_text::{InvalidText, Pattern, PatternSyntax, TokenOperator, TokenQuery};
+use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+
+use super::Filter;
+use crate::rows::{InvalidInput, Schema, TextIndexSet, TextIndexes, Value, abbreviate_text, ensure_input};
+
+/// A pattern tests every string of a segment, which costs at least as much as this many comparisons.
+const PATTERN_CONDITION_COUNT: usize = 64;
+
+/// A condition that a missing value never satisfies. An array satisfies a pattern or a sequence if one element does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TextCondition {
+    pub attribute: String,
+    operator: TextOperator,
+    operand: String,
+    /// The index that evaluates the condition. It is empty until the condition is conformed.
+    index: TextIndexSet,
+    /// Whether a segment without `index` may have values.
+    pub(crate) is_backfilled: bool,
+    #[serde(skip)]
+    matcher: OnceLock<Result<Arc<TextMatcher>, InvalidText>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum TextOperator {
+    Tokens(TokenOperator),
+    Pattern(PatternSyntax),
+}
+
+#[derive(Debug)]
+pub(crate) enum TextMatcher {
+    Tokens(TokenQuery),
+    Pattern(Pattern),
+}
+
+impl PartialEq for TextCondition {
+    fn eq(&self, other: &Self) -> bool {
+        self.attribute == other.attribute
+            && self.operator == other.operator
+            && self.operand == other.operand
+            && self.index == other.index
+            && self.is_backfilled == other.is_backfilled
+    }
+}
+
+/// Returns the only option `name` of an operator, or its default.
+fn parse_option<'a, T: Deserialize<'a> + Default>(options: &'a Json, name: &str) -> Result<T, InvalidInput> {
+    let has_only_option = options.as_object().is_some_and(|fields| fields.keys().all(|key| key == name));
+    ensure_input!(
+        options.is_null() || has_only_option,
+        "expected the options {{{name:?}: value}}, got {}",
+        abbreviate_text(options)
+    );
+    let value = Option::deserialize(&options[name]).map_err(|_| {
+        InvalidInput::new(format!("{name} has the invalid value {}", abbreviate_text(&options[name])))
+    })?;
+    Ok(value.unwrap_or_default())
+}
+
+impl TextCondition {
+    pub(crate) const OPERATOR_NAMES: [&str; 8] = [
+        "ContainsAllTokens",
+        "ContainsAnyToken",
+        "ContainsTokenSequence",
+        "Glob",
+        "NotGlob",
+        "IGlob",
+        "NotIGlob",
+        "Regex",
+    ];
+
+    /// Parses `[attribute, operator_name, operand, options]`, for one of [`Self::OPERATOR_NAMES`].
+    pub(crate) fn parse_filter(
+        attribute: &str,
+        operator_name: &str,
+        operand: &Json,
+        options: &Json,
+    ) -> Result<Filter, InvalidInput> {
+        let operator = match operator_name {
+            "ContainsAllTokens" => TextOperator::Tokens(TokenOperator::All {
+                last_as_prefix: parse_option(options, "last_as_prefix")?,
+            }),
+            "ContainsAnyToken" => TextOperator::Tokens(TokenOperator::Any {
+                last_as_prefix: parse_option(options, "last_as_prefix")?,
+            }),
+            "ContainsTokenSequence" => {
+                TextOperator::Tokens(TokenOperator::Sequence { slop: parse_option(options, "slop")? })
+            }
+            _ if !options.is_null() => return Err(InvalidInput::new("the operator takes no options")),
+            "Glob" | "NotGlob" => TextOperator::Pattern(PatternSyntax::Glob),
+            "IGlob" | "NotIGlob" => TextOperator::Pattern(PatternSyntax::CaseInsensitiveGlob),
+            _ => TextOperator::Pattern(PatternSyntax::Regex),
+        };
+        let Some(operand) = operand.as_str() else {
+            return Err(InvalidInput::new(format!("expected a string, got {}", abbreviate_text(operand))));
+        };
+        let filter = Filter::Text(Arc::new(Self {
+            attribute: attribute.to_owned(),
+            operator,
+            operand: operand.to_owned(),
+            index: TextIndexSet::default(),
+            is_backfilled: false,
+            matcher: OnceLock::new(),
+        }));
+        Ok(if operator_name.starts_with("Not") { !filter } else { filter })
+    }
+
+    /// Checks the attribute and the operand, and binds the condition to the analyzer in `schema`.
+    pub(super) fn conform_to(self: &mut Arc<Self>, schema: &Schema) -> Result<(), InvalidInput> {
+        let Some(options) = schema.attributes.get(&self.attribute).map(|declared| declared.text) else {
+            return Err(InvalidInput::new("attribute not found in the schema"));
+        };
+        let (option_name, is_enabled) = match self.operator {
+            TextOperator::Tokens(_) => ("full_text_search", options.full_text_search.is_some()),
+            TextOperator::Pattern(PatternSyntax::Regex) => ("regex", options.regex),
+            TextOperator::Pattern(_) => ("glob", options.glob),
+        };
+        ensure_input!(
+            is_enabled,
+            "the operator needs a string attribute with {option_name}: true in the schema"
+        );
+        let index = TextIndexSet {
+            tokens: options.full_text_search.filter(|_| !self.is_pattern()),
+            has_strings: self.is_pattern(),
+        };
+        let is_backfilled = index.subtract(options.backfilled).is_empty();
+        if self.index != index || self.is_backfilled != is_backfilled {
+            *self = Arc::new(Self { index, is_backfilled, matcher: OnceLock::new(), ..Self::clone(self) });
+        }
+        Ok(self.get_matcher().map(drop)?)
+    }
+
+    pub(super) fn get_operator_name(&self) -> &'static str {
+        match self.operator {
+            TextOperator::Tokens(TokenOperator::All { .. }) => "ContainsAllTokens",
+            TextOperator::Tokens(TokenOperator::Any { .. }) => "ContainsAnyToken",
+            TextOperator::Tokens(TokenOperator::Sequence { .. }) => "ContainsTokenSequence",
+            TextOperator::Pattern(PatternSyntax::Glob) => "Glob",
+            TextOperator::Pattern(PatternSyntax::CaseInsensitiveGlob) => "IGlob",
+            TextOperator::Pattern(PatternSyntax::Regex) => "Regex",
+        }
+    }
+
+    pub(crate) fn is_pattern(&self) -> bool {
+        matches!(self.operator, TextOperator::Pattern(_))
+    }
+
+    /// Compiles the operand at the first call. That cannot fail for a conformed condition.
+    pub(crate) fn get_matcher(&self) -> Result<&TextMatcher, InvalidText> {
+        let compile_operand = || match self.operator {
+            TextOperator::Tokens(operator) => {
+                TokenQuery::new(self.index.tokens.unwrap_or_default(), operator, &self.operand)
+                    .map(TextMatcher::Tokens)
+            }
+            TextOperator::Pattern(syntax) => Pattern::new(syntax, &self.operand).map(TextMatcher::Pattern),
+        };
+        self.matcher.get_or_init(|| compile_operand().map(Arc::new)).as_deref().map_err(Clone::clone)
+    }
+
+    /// Evaluates the conformed condition on the `value` of its attribute.
+    pub(crate) fn matches_value(&self, value: Option<&Value>) -> bool {
+        let strings = value.into_iter().flat_map(Value::list_strings);
+        match self.get_matcher().expect("the condition is conformed") {
+            TextMatcher::Tokens(query) => query.matches(strings),
+            TextMatcher::Pattern(pattern) => pattern.matches(strings),
+        }
+    }
+
+    /// See [`Filter::count_conditions`].
+    pub(super) fn count_conditions(&self) -> usize {
+        if self.is_pattern() {
+            return PATTERN_CONDITION_COUNT;
+        }
+        if let Ok(TextMatcher::Tokens(query)) = self.get_matcher() { query.count_tokens() } else { 1 }
+    }
+
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.attribute.len() + self.operand.len()
+    }
+}
+
+impl Filter {
+    pub(crate) fn list_text_conditions(&self) -> Vec<&TextCondition> {
+        match self {
+            Self::And(children) | Self::Or(children) => {
+                children.iter().flat_map(Self::list_text_conditions).collect()
+            }
+            Self::Not(child) => child.list_text_conditions(),
+            Self::Text(condition) => vec![condition],
+            Self::Compare { .. } | Self::IdIn(_) => Vec::new(),
+        }
+    }
+
+    /// Returns whether the evaluation loads all strings of an attribute.
+    pub fn has_pattern(&self) -> bool {
+        self.list_text_conditions().into_iter().any(TextCondition::is_pattern)
+    }
+
+    /// Returns the indexes that the conformed filter reads.
+    pub fn list_text_indexes(&self) -> TextIndexes {
+        self.select_text_indexes(|_| true)
+    }
+
+    /// Returns those of them that every segment must have.
+    pub fn list_backfilled_indexes(&self) -> TextIndexes {
+        self.select_text_indexes(|condition| condition.is_backfilled)
+    }
+
+    fn select_text_indexes(&self, is_selected: impl Fn(&&TextCondition) -> bool) -> TextIndexes {
+        let mut indexes = TextIndexes::new();
+        for condition in self.list_text_conditions().into_iter().filter(is_selected) {
+            indexes.entry(condition.attribute.clone()).or_default().insert_all(condition.index);
+        }
+        indexes
+    }
+
+    /// Prepares the filter for segments in which each value is known to be indexed.
+    pub fn assume_indexed_values(&mut self) {
+        match self {
+            Self::And(children) | Self::Or(children) => {
+                children.iter_mut().for_each(Self::assume_indexed_values)
+            }
+            Self::Not(child) => child.assume_indexed_values(),
+            Self::Text(condition) => Arc::make_mut(condition).is_backfilled = false,
+            Self::Compare { .. } | Self::IdIn(_) => {}
+        }
+    }
+}

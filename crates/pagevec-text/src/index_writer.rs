@@ -1,0 +1,155 @@
+//! Builds a tantivy index of one field, and separates its postings from the bytes that every query needs.
+//!
+//! The names of fields are the stored format: see `docs/format.md`.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tantivy::directory::RamDirectory;
+use tantivy::schema::{Field, IndexRecordOption, Schema, TextFieldIndexing, TextOptions};
+use tantivy::tokenizer::{Token, TokenStream, Tokenizer, TokenizerManager};
+use tantivy::{Directory, Index, IndexBuilder, IndexSettings, SegmentReader, TantivyDocument};
+
+use crate::analyzer::Analyzer;
+use crate::{AnalyzerOptions, IndexError, MAX_QUERY_TOKEN_COUNT, MAX_SLOP};
+
+pub(crate) const FIELD: Field = Field::from_field_id(0);
+pub(crate) const POSTINGS_EXTENSION: &str = "idx";
+pub(crate) const POSITIONS_EXTENSION: &str = "pos";
+const EXTENSIONS: [&str; 6] = [POSTINGS_EXTENSION, POSITIONS_EXTENSION, "term", "fieldnorm", "fast", "store"];
+const TOKENIZER_NAME: &str = "words";
+/// The total number of tokens precedes the postings in their file.
+const TOKEN_COUNT_BYTES: usize = 8;
+/// Sets only the initial size of tantivy's table of terms.
+const INITIAL_MEMORY_BYTES: usize = 1 << 20;
+/// The positions between two strings of an array. No sequence spans that many.
+const STRING_POSITION_GAP: usize = MAX_QUERY_TOKEN_COUNT + MAX_SLOP as usize;
+
+/// An index without its *body*, which is the postings of all terms and then their positions.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IndexHeader {
+    pub(crate) options: AnalyzerOptions,
+    pub(crate) row_count: u32,
+    /// By extension.
+    pub(crate) files: BTreeMap<String, StoredFile>,
+}
+
+/// A file of tantivy, which is `bytes` with `body_range` of the body inserted at `body_offset`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StoredFile {
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+    pub body_offset: usize,
+    pub body_range: Range<usize>,
+}
+
+pub(crate) fn create_index_builder() -> IndexBuilder {
+    let indexing = TextFieldIndexing::default()
+        .set_tokenizer(TOKENIZER_NAME)
+        .set_index_option(IndexRecordOption::WithFreqsAndPositions);
+    let mut schema = Schema::builder();
+    schema.add_text_field("text", TextOptions::default().set_indexing_options(indexing));
+    let settings = IndexSettings { docstore_compress_dedicated_thread: false, ..IndexSettings::default() };
+    Index::builder().schema(schema.build()).settings(settings)
+}
+
+/// Indexes the strings of each of `rows`, and returns the header and the body. Equal input gives equal bytes.
+pub fn build_index<'a>(
+    options: AnalyzerOptions,
+    rows: impl Iterator<Item = impl Iterator<Item = &'a str>>,
+) -> (IndexHeader, Vec<u8>) {
+    let mut documents = rows.map(|strings| {
+        let mut document = TantivyDocument::new();
+        strings.for_each(|text| document.add_text(FIELD, text));
+        document
+    });
+    index_documents(options, &mut documents).expect("an index in memory is built without I/O")
+}
+
+fn index_documents(
+    options: AnalyzerOptions,
+    documents: &mut dyn Iterator<Item = TantivyDocument>,
+) -> Result<(IndexHeader, Vec<u8>), IndexError> {
+    let tokenizers = TokenizerManager::new();
+    tokenizers
+        .register(TOKENIZER_NAME, WordTokenizer { analyzer: Analyzer::new(options), tokens: Vec::new() });
+    let directory = RamDirectory::create();
+    let mut writer = create_index_builder()
+        .tokenizers(tokenizers)
+        .single_segment_index_writer(directory.clone(), INITIAL_MEMORY_BYTES)?;
+    for document in documents {
+        writer.add_document(document)?;
+    }
+    let segment = writer.finalize()?.searchable_segments()?.remove(0);
+    let inverted_index = SegmentReader::open(&segment)?.inverted_index(FIELD)?;
+    let terms = inverted_index.terms();
+    let mut last_term = Vec::new();
+    terms.ord_to_term(terms.num_terms().saturating_sub(1) as u64, &mut last_term)?;
+    let last_term_info = terms.get(&last_term)?.unwrap_or_default();
+    let mut header = IndexHeader { options, row_count: segment.meta().max_doc(), files: BTreeMap::new() };
+    let mut body = Vec::new();
+    for extension in EXTENSIONS {
+        let path = format!("{}.{extension}", segment.id().uuid_string());
+        let mut bytes = directory.atomic_read(path.as_ref())?;
+        let file_range = match extension {
+            // Without a term, tantivy omits the field with its token count.
+            _ if terms.num_terms() == 0 => 0..0,
+            POSTINGS_EXTENSION => TOKEN_COUNT_BYTES..TOKEN_COUNT_BYTES + last_term_info.postings_range.end,
+            POSITIONS_EXTENSION => 0..last_term_info.positions_range.end,
+            _ => 0..0,
+        };
+        let body_range = body.len()..body.len() + file_range.len();
+        let body_offset = file_range.start;
+        body.extend(bytes.drain(file_range));
+        header.files.insert(extension.to_owned(), StoredFile { bytes, body_offset, body_range });
+    }
+    Ok((header, body))
+}
+
+/// Adapts an [`Analyzer`] to tantivy.
+#[derive(Clone)]
+struct WordTokenizer {
+    analyzer: Analyzer,
+    /// Their allocations are reused for each string.
+    tokens: Vec<Token>,
+}
+
+struct WordStream<'a> {
+    tokens: &'a mut [Token],
+    consumed_count: usize,
+}
+
+impl Tokenizer for WordTokenizer {
+    type TokenStream<'a> = WordStream<'a>;
+
+    fn token_stream<'a>(&'a mut self, text: &'a str) -> WordStream<'a> {
+        let mut token_count = 0;
+        self.analyzer.visit_tokens(text, |word| {
+            if token_count == self.tokens.len() {
+                // tantivy starts the next string after the end of the last token.
+                self.tokens.push(Token { position_length: STRING_POSITION_GAP, ..Token::default() });
+            }
+            let token = &mut self.tokens[token_count];
+            token.position = word.position;
+            word.text.clone_into(&mut token.text);
+            token_count += 1;
+        });
+        WordStream { tokens: &mut self.tokens[..token_count], consumed_count: 0 }
+    }
+}
+
+impl TokenStream for WordStream<'_> {
+    fn advance(&mut self) -> bool {
+        self.consumed_count += 1;
+        self.consumed_count <= self.tokens.len()
+    }
+
+    fn token(&self) -> &Token {
+        &self.tokens[self.consumed_count - 1]
+    }
+
+    fn token_mut(&mut self) -> &mut Token {
+        &mut self.tokens[self.consumed_count - 1]
+    }
+}

@@ -1,0 +1,24 @@
+//! Tokens, text predicates, and the inverted index of one attribute of one segment. It does no I/O.
+//!
+//! See `journal/text-indexes.md`.
+
+mod analyzer;
+mod directory;
+mod index_reader;
+mod index_writer;
+mod pattern;
+mod token_query;
+
+pub use analyzer::{AnalyzerOptions, Language};
+pub use index_reader::{PostingsSource, TextIndex};
+pub use index_writer::{IndexHeader, build_index};
+pub use pattern::{Pattern, PatternSyntax};
+pub use token_query::{MAX_QUERY_TOKEN_COUNT, MAX_SLOP, TokenOperator, TokenQuery};
+
+/// A query or an option is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct InvalidText(String);
+
+/// A stored index is malformed, or its postings are not loaded.
+pub type IndexError = tantivy::TantivyError;
