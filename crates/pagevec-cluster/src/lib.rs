@@ -15,6 +15,7 @@ mod rescan;
 mod rpc;
 mod server;
 mod store_access;
+mod store_latency;
 mod tasks;
 #[cfg(test)]
 mod tests;
@@ -103,6 +104,8 @@ pub struct Cluster {
     peers: RwLock<FxHashMap<NodeId, Arc<Peer>>>,
     /// The nodes that have reported failing transfers, and the time of each one's last report.
     transfer_faults: RwLock<FxHashMap<NodeId, Instant>>,
+    /// The time until which each node counts as slow: see [`store_latency`].
+    slowness_reports: RwLock<FxHashMap<NodeId, Instant>>,
     /// Notified after each successful heartbeat round.
     round_finished: Notify,
     /// The nodes that peers have asked this node to probe.
@@ -149,6 +152,7 @@ impl Cluster {
             view,
             peers: RwLock::default(),
             transfer_faults: RwLock::default(),
+            slowness_reports: RwLock::default(),
             round_finished: Notify::new(),
             requested_probe_ids: Mutex::default(),
         });
@@ -321,8 +325,8 @@ impl Cluster {
         self.peers.read().values().any(|peer| peer.has_closed_within(period))
     }
 
-    /// The members that do the work of `role`, in rendezvous order for `key`. Members that are joining
-    /// or leaving follow the active ones, and suspected or disconnected members come last.
+    /// The members that do the work of `role`, in rendezvous order for `key`. Slow members follow the other active
+    /// ones, those that are joining or leaving follow them, and suspected or disconnected members come last.
     pub fn rank(&self, key: &str, role: Role) -> Vec<Member> {
         let key_hash = xxh3_64(key.as_bytes());
         let mut members = self.list_members_with_role(role);
@@ -337,7 +341,7 @@ impl Cluster {
         let mut best = None;
         for member in members.iter().filter(|member| member.role.includes(role)) {
             // The health is looked up only for a member that could win.
-            let lower_bound = (false, false, compute_rendezvous_score(member.slot, key_hash));
+            let lower_bound = (false, false, false, compute_rendezvous_score(member.slot, key_hash));
             if best.is_none_or(|(best_key, _)| lower_bound < best_key) {
                 let rank_key = self.compute_rank_key(member, key_hash);
                 best = best.filter(|(best_key, _)| *best_key <= rank_key).or(Some((rank_key, member)));
@@ -346,10 +350,11 @@ impl Cluster {
         best.map(|(_, member)| member.clone())
     }
 
-    fn compute_rank_key(&self, member: &Member, key_hash: u64) -> (bool, bool, u32) {
+    fn compute_rank_key(&self, member: &Member, key_hash: u64) -> (bool, bool, bool, u32) {
         let is_unavailable = self.get_health(member) == Health::Suspected
             || self.is_disconnected(member)
             || (self.is_local(member) && self.is_excluded());
-        (is_unavailable, member.state != MemberState::Active, compute_rendezvous_score(member.slot, key_hash))
+        let score = compute_rendezvous_score(member.slot, key_hash);
+        (is_unavailable, member.state != MemberState::Active, self.is_slow(member), score)
     }
 }

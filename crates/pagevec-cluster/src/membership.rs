@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt};
 use pagevec_error::Error;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{Cluster, Member, MemberState, Rpc};
 
@@ -38,6 +38,7 @@ impl Cluster {
             std::future::ready(Ok(cluster.get_local_member()))
         });
         self.register_store_access_handlers();
+        self.register_store_latency_handlers();
         self.register_link_probe_handler();
         // Each node writes before it lists, so of two nodes that start together at least one sees the
         // other and announces itself.
@@ -150,9 +151,15 @@ impl Cluster {
     }
 
     /// A failed renewal ends the round, because those of the peers may be failing too.
-    async fn run_heartbeat_round(&self) -> Result<(), Error> {
-        self.view.renew_heartbeat().await?;
+    async fn run_heartbeat_round(self: &Arc<Self>) -> Result<(), Error> {
+        let start_time = Instant::now();
+        self.view.read_heartbeat().await?;
+        let read_end = Instant::now();
+        self.view.write_heartbeat().await?;
+        let write_end = Instant::now();
         self.view.list_heartbeats(true).await?;
+        let latency = (read_end - start_time).min(write_end - read_end).min(write_end.elapsed());
+        self.spawn(self.clone().check_store_latency(latency));
         self.peers.write().retain(|_, peer| peer.is_in_use() || Arc::strong_count(peer) > 1);
         self.round_finished.notify_one();
         Ok(())

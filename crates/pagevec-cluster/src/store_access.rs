@@ -27,7 +27,7 @@ const PEER_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Longer than [`PEER_PROBE_TIMEOUT`], so that a store that is equally slow for all nodes causes no report.
 const LOCAL_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PEER_TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
-const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Asks a peer to read and write its heartbeat. The reply says whether both succeeded.
 #[derive(Clone, Serialize, Deserialize)]
@@ -245,13 +245,17 @@ impl Cluster {
                 async move { (self.call(&peer, probe, timeout).await == Ok(true)).then_some(peer).ok_or(()) },
             )
         };
-        let mut peers = self.rank(&self.local_id.to_string(), Role::Query);
-        peers.retain(|member| !self.is_local(member));
-        peers.truncate(PROBED_PEER_COUNT);
-        let first_probes = Vec::from_iter(peers.into_iter().map(probe_peer));
+        let first_probes = Vec::from_iter(self.list_probed_peers().into_iter().map(probe_peer));
         let second_probes =
             Vec::from_iter(join_all(first_probes).await.into_iter().flatten().map(probe_peer));
         !second_probes.is_empty() && !local_probe.await && select_ok(second_probes).await.is_ok()
+    }
+
+    pub(crate) fn list_probed_peers(&self) -> Vec<Member> {
+        let mut peers = self.rank(&self.local_id.to_string(), Role::Query);
+        peers.retain(|member| !self.is_local(member));
+        peers.truncate(PROBED_PEER_COUNT);
+        peers
     }
 
     async fn probe_store(&self, timeout: Duration) -> bool {

@@ -74,9 +74,14 @@ impl MembershipView {
 
     /// Reads the heartbeat before it writes it, so that a node that cannot read expires like one that cannot write.
     pub async fn renew_heartbeat(&self) -> Result<(), Error> {
+        self.read_heartbeat().await?;
+        self.write_heartbeat().await
+    }
+
+    pub async fn read_heartbeat(&self) -> Result<(), Error> {
         let key = self.directory.lock().format_local_key();
         self.store.get(&key, Priority::Head).await?;
-        self.write_heartbeat().await
+        Ok(())
     }
 
     /// Stores the current record of the local node, unless it has left.

@@ -49,6 +49,8 @@ pub struct StoreFaults {
     pub delay_rate: f64,
     /// Every response is delayed by this much.
     pub response_delay: Duration,
+    /// A node, and the further delay of its responses.
+    pub slow_node: Option<(usize, Duration)>,
     /// One bit of a response body is inverted.
     pub corruption_rate: f64,
     /// The node whose requests all fail.
@@ -217,7 +219,9 @@ impl Bucket {
             }
         });
         let result = receiver.await.map_err(|_| create_server_error());
-        sleep(response_latency + faults.response_delay).await;
+        let node_delay =
+            faults.slow_node.filter(|&(index, _)| index == node).map_or(Duration::ZERO, |(_, delay)| delay);
+        sleep(response_latency + faults.response_delay + node_delay).await;
         result
     }
 

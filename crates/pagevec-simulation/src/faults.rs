@@ -171,6 +171,7 @@ impl Simulation {
             intact_download_limit: None,
             upload_limit: None,
             response_delay: Duration::ZERO,
+            slow_node: None,
             error_rate: draw_rate(),
             throttle_rate: draw_rate(),
             applied_error_rate: draw_rate(),

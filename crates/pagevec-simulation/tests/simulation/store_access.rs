@@ -489,3 +489,29 @@ fn check_readiness_under_store_errors(max_unready_count: usize) {
         simulation.set_store_faults(StoreFaults::default());
     });
 }
+
+#[test]
+fn committer_with_slow_store_requests_hands_its_role_over_within_15_s() {
+    run_scenario(Topology::default(), async |simulation| {
+        let committer = find_committer(&simulation).await;
+        let response_delay = Duration::from_millis(500);
+        simulation.set_store_faults(StoreFaults { response_delay, ..StoreFaults::default() });
+        for _ in 0..6 {
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(find_committer(&simulation).await, committer, "the store is slow for all nodes");
+        }
+        simulation.set_store_faults(StoreFaults {
+            slow_node: Some((committer, response_delay)),
+            ..StoreFaults::default()
+        });
+        sleep(Duration::from_secs(15)).await;
+        for _ in 0..12 {
+            assert_ne!(find_committer(&simulation).await, committer);
+            sleep(Duration::from_secs(5)).await;
+        }
+        assert!(simulation.call_node(committer, async |node| Ok(node.is_ready())).await.unwrap());
+        simulation.set_store_faults(StoreFaults::default());
+        sleep(Duration::from_secs(25)).await;
+        assert_eq!(find_committer(&simulation).await, committer);
+    });
+}
