@@ -151,7 +151,7 @@ impl GarbageCollector {
         let mut max_id = 0;
         let is_garbage = |id| {
             max_id = ArtifactId::max(max_id, id);
-            !(retained.contains(id) || is_in_progress(id))
+            !(retained.contains(id) || retained.may_await_commit(id) || is_in_progress(id))
         };
         let (artifacts, kept_count) = list_artifacts(store, namespace, 0, is_garbage).await?;
         let proven_version = get_proven_version(max_id).max(read_marker_version(store, namespace).await?);

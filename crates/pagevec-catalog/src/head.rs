@@ -137,6 +137,11 @@ pub enum JobKind<I> {
     Import(I),
     /// An export, a named snapshot or the content of a deleted namespace.
     Pin(Pin),
+    /// A bulk load. Any node may upload log objects with the job's epoch, which are committed only while it is open.
+    LogUpload {
+        /// Wall-clock time of the registration.
+        created_at_ms: u64,
+    },
 }
 
 /// An index change and the recall measured for it before it was published.
@@ -271,9 +276,21 @@ impl<S, I> Head<S, I> {
         self.index.map(|index| index.manifest_id)
     }
 
-    /// Returns the log entry that this version has committed.
-    pub fn find_new_log_entry(&self) -> Option<&LogEntry> {
-        self.log.last().filter(|entry| entry.version == self.version)
+    /// Returns the log entries that this version has committed: that of the committer, and then the uploaded ones.
+    pub fn list_new_log_entries(&self) -> &[LogEntry] {
+        &self.log[self.log.partition_point(|entry| entry.version < self.version)..]
+    }
+
+    /// Returns the log entry whose object the committer has stored for this version. No other swap can add it.
+    pub fn find_own_log_entry(&self) -> Option<&LogEntry> {
+        self.list_new_log_entries().first().filter(|entry| crate::get_epoch(entry.id) == self.version)
+    }
+
+    /// Returns the id of the object that the committer stores before a swap that extends the log. Its epoch is this version,
+    /// so it reveals a rollback of the head. It is empty unless it is that of [`Self::find_own_log_entry`].
+    pub fn find_commit_artifact_id(&self) -> Option<ArtifactId> {
+        let entry = self.list_new_log_entries().first()?;
+        Some(crate::make_artifact_id(self.version, crate::get_nonce(entry.id)))
     }
 
     /// Returns the bytes of the log that each query node keeps in memory.

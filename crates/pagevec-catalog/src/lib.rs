@@ -29,6 +29,7 @@ mod recovery;
 mod retention;
 mod tombstones;
 pub mod upgrade;
+mod upload_jobs;
 
 pub use creation_markers::{
     StoredMarker, backfill_creation_markers, list_names_with_artifacts, raise_marker_version,
@@ -36,7 +37,9 @@ pub use creation_markers::{
 };
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
-pub use features::{Features, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE, TEXT_INDEXES_FEATURE};
+pub use features::{
+    Features, LOG_UPLOADS_FEATURE, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE, TEXT_INDEXES_FEATURE,
+};
 pub use garbage::{
     GarbageCollector, ListingStatistics, find_artifact_version, find_proposed_version, find_proven_version,
     list_artifacts,

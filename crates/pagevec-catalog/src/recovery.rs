@@ -195,6 +195,8 @@ where
     let released_pins = verify_references::<S, I, R>(store, namespace, &mut head, accepts_data_loss).await?;
     // The leader's plans may derive from a discarded version.
     head.jobs.retain(|job| !matches!(job.kind, JobKind::Maintenance { .. }));
+    // A discarded version may have closed them.
+    head.close_upload_jobs();
     // The marker keeps a second recovery above the first. If it is lost too, only the clock can.
     let time_ms = store.get_environment().get_unix_time_ms();
     let max_version = source_version.max(current.content.0.version).max(copy.content.0.version);

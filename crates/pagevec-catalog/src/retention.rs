@@ -58,6 +58,7 @@ pub struct Retained {
     pub version: u64,
     referenced_ids: FxHashSet<ArtifactId>,
     job_ids: Vec<u64>,
+    upload_job_ids: Vec<u64>,
     /// By job id. [`PinCache::resolve_pins`] must add their references before anything is deleted.
     pins: BTreeMap<u64, Pin>,
 }
@@ -68,11 +69,12 @@ impl Retained {
     pub fn new<S, I, R>(head: &Head<S, I>, manifest: &Manifest<R>, own_job_id: Option<u64>) -> Self {
         let pins: BTreeMap<_, _> =
             head.jobs.iter().filter_map(|job| Some((job.id, job.get_pin()?.clone()))).collect();
-        let job_ids = head.jobs.iter().map(|job| job.id);
+        let job_ids = head.jobs.iter().filter(|job| !job.is_log_upload()).map(|job| job.id);
         Self {
             version: head.version,
             referenced_ids: head.list_artifact_ids().chain(manifest.list_artifact_ids()).collect(),
             job_ids: job_ids.filter(|id| Some(*id) != own_job_id && !pins.contains_key(id)).collect(),
+            upload_job_ids: head.jobs.iter().filter(|job| job.is_log_upload()).map(|job| job.id).collect(),
             pins,
         }
     }
@@ -85,6 +87,12 @@ impl Retained {
     /// Also retains `ids`, which the caller is still reading.
     pub fn add_artifacts(&mut self, ids: &[ArtifactId]) {
         self.referenced_ids.extend(ids);
+    }
+
+    /// Returns whether `id` can be an uploaded log object that awaits its commit. [`Self::contains`] omits those, because
+    /// an object that has left the log is never committed again.
+    pub fn may_await_commit(&self, id: ArtifactId) -> bool {
+        self.upload_job_ids.contains(&get_epoch(id))
     }
 
     /// Returns whether `id` must be kept.

@@ -107,8 +107,13 @@ impl IndexerConfig {
     /// Returns when `job` expires. The committer that registered it can have had a longer erasure deadline.
     pub(crate) fn get_expiry_ms<I>(&self, job: &Job<I>) -> Option<u64> {
         let snapshot = job.get_pin().filter(|pin| pin.name.is_some());
-        let limit_ms =
-            snapshot.map(|pin| pin.created_at_ms + self.get_max_deletion_retention().as_millis() as u64);
+        let limit_ms = match job.kind {
+            // An object that is never committed can hold rows that a repetition of its write has stored.
+            pagevec_catalog::JobKind::LogUpload { created_at_ms } => {
+                Some(created_at_ms + self.get_erasure_delay_ms())
+            }
+            _ => snapshot.map(|pin| pin.created_at_ms + self.get_max_deletion_retention().as_millis() as u64),
+        };
         Some(job.expires_at_ms?.min(limit_ms.unwrap_or(u64::MAX)))
     }
 

@@ -36,6 +36,11 @@ pub struct Limits {
     pub max_group_bytes: usize,
     /// Bytes of writes that a node has in its calls to other committers at once. Those fetch any further write.
     pub max_inline_write_bytes: usize,
+    /// Bytes from which a write without a filter, a patch or a condition is a bulk write. During a bulk load, the node that
+    /// receives it uploads its log object.
+    pub min_upload_bytes: usize,
+    /// Bulk writes that must wait for the committer at once to begin a bulk load.
+    pub min_bulk_write_count: usize,
     /// Rows that one write deletes by filter. Every query node holds their ids until they are indexed. A receipt
     /// with a larger `matched_count` denotes a partial delete, so all nodes must use the same value.
     pub max_filter_delete_count: usize,
@@ -75,6 +80,8 @@ impl Default for Limits {
             max_log_index_bytes: 128 << 20,
             max_group_bytes: 32 << 20,
             max_inline_write_bytes: 1 << 20,
+            min_upload_bytes: 512 << 10,
+            min_bulk_write_count: 2,
             max_filter_delete_count: 1_000_000,
             max_filter_patch_count: pagevec_index::limits::MAX_PATCH_COUNT,
             max_shared_match_count: 1024,

@@ -23,7 +23,7 @@ use crate::segments::{
 use crate::versions::{LogFetcher, Prepare, Refresh, VersionCache};
 use crate::write::{
     CommitClient, CommitSender, Committer, CopyChecker, DeleteMatcher, IdempotencyStore, ImportReconciler,
-    RepetitionResolver, TargetResolver,
+    LogUploader, RepetitionResolver, TargetResolver,
 };
 
 /// The components that other crates call.
@@ -84,7 +84,7 @@ impl Serving {
             store: store.clone(),
             namespaces: namespaces.clone(),
             head_reader: head_reader.clone(),
-            log_fetcher,
+            log_fetcher: log_fetcher.clone(),
             page_loader: page_loader.clone(),
             changes: change_sender,
             max_exact_bytes: limits.max_exact_bytes,
@@ -173,6 +173,15 @@ impl Serving {
             namespaces: namespaces.clone(),
             election,
             repetition_resolver,
+            uploader: LogUploader {
+                cluster: cluster.clone(),
+                store: store.clone(),
+                head_reader: head_reader.clone(),
+                log_fetcher,
+                memory_pool: memory_pool.clone(),
+                limits: limits.clone(),
+                upload_count: Default::default(),
+            },
             timeout: limits.write_timeout,
             max_filter_delete_count: limits.max_filter_delete_count,
         });

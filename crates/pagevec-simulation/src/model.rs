@@ -284,10 +284,11 @@ impl Model {
             (previous, _) => assert!(previous.is_none() || previous == shape, "the shape of {name} changed"),
         }
         let marker_ids = self.list_recorded_writes(objects, name, &head, receipts);
-        let mut affected_ids = self.apply_writes(name, &mut namespace, &marker_ids, &mut next.table);
         let finished_import = head.finished_imports.back().filter(|(_, end)| *end == version);
-        if let Some(entry) = head.log.last().filter(|entry| entry.version == version) {
-            let index = read_log_index(objects, name, entry);
+        let mut affected_ids = self.apply_writes(name, &mut namespace, &marker_ids, &mut next.table);
+        let new_entries = head.list_new_log_entries();
+        let indexes = Vec::from_iter(new_entries.iter().map(|entry| read_log_index(objects, name, entry)));
+        for index in &indexes {
             let deleted_ids: Vec<_> = index.get_deletes().iter().map(|id| get_integer_id(&id)).collect();
             let upserted_ids = index.list_upserted_ids().map(|id| get_integer_id(&id));
             // The publication of an import commits no request. Its entry deletes or repeats imported rows.
@@ -301,13 +302,16 @@ impl Model {
                 }
             };
             affected_ids.extend(ids);
-            namespace.logged_ids.insert(version, affected_ids);
-            let get_previous_serial = |id| previous_table.get(id).map(|row| row.serial);
-            let new_rows = next.table.iter().filter(|(id, row)| get_previous_serial(*id) != Some(row.serial));
-            namespace
-                .retention
-                .artifact_rows
-                .insert(entry.id, new_rows.map(|(id, row)| (*id, row.serial)).collect());
+        }
+        namespace.logged_ids.insert(version, affected_ids);
+        let get_previous_serial = |id| previous_table.get(id).map(|row| row.serial);
+        let new_rows = next.table.iter().filter(|(id, row)| get_previous_serial(*id) != Some(row.serial));
+        let mut new_rows = Vec::from_iter(new_rows.map(|(id, row)| (*id, row.serial)));
+        // Only the first object of a version can patch rows.
+        for (position, (entry, index)) in new_entries.iter().zip(&indexes).enumerate().rev() {
+            let upserted_ids = BTreeSet::from_iter(index.list_upserted_ids().map(|id| get_integer_id(&id)));
+            let rows = new_rows.extract_if(.., |(id, _)| position == 0 || upserted_ids.contains(id));
+            namespace.retention.artifact_rows.insert(entry.id, rows.collect());
         }
         if let Some((job_id, _)) = finished_import {
             let commit_version = get_commit_version(&namespace.head, *job_id);

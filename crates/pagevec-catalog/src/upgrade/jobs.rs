@@ -18,6 +18,7 @@ enum StoredJobKind<I> {
     Import(I),
     Pin(Pin),
     Export,
+    LogUpload { created_at_ms: u64 },
 }
 
 impl<I> From<StoredJob<I>> for Job<I> {
@@ -26,6 +27,7 @@ impl<I> From<StoredJob<I>> for Job<I> {
             StoredJobKind::Maintenance { leader_id } => JobKind::Maintenance { leader_id },
             StoredJobKind::Import(import) => JobKind::Import(import),
             StoredJobKind::Pin(pin) => JobKind::Pin(pin),
+            StoredJobKind::LogUpload { created_at_ms } => JobKind::LogUpload { created_at_ms },
             // It pinned the version of the job itself, and stored that head after the swap.
             StoredJobKind::Export => JobKind::Pin(Pin {
                 version: id,

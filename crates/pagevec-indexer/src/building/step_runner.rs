@@ -22,7 +22,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Where the steps of a job run, and whether their results outlive it.
 pub enum StepMode {
-    /// On the local node, ahead of other steps.
+    /// Ahead of other steps.
     Urgent,
     /// On any indexer.
     Background,
@@ -34,6 +34,8 @@ pub struct StepRunner {
     pub artifacts: Artifacts,
     pub ids: Arc<IdAllocator>,
     pub mode: StepMode,
+    /// Whether the steps run on this node. That is the default for [`StepMode::Urgent`].
+    pub is_local: bool,
     pool: Arc<WorkerPool>,
     /// One step of each job waits in the pool's queue, so that a large job does not starve the others.
     queue: tokio::sync::Mutex<()>,
@@ -41,7 +43,8 @@ pub struct StepRunner {
 
 impl StepRunner {
     pub fn new(pool: Arc<WorkerPool>, artifacts: Artifacts, ids: Arc<IdAllocator>, mode: StepMode) -> Self {
-        Self { artifacts, ids, mode, pool, queue: Default::default() }
+        let is_local = matches!(mode, StepMode::Urgent);
+        Self { artifacts, ids, mode, is_local, pool, queue: Default::default() }
     }
 
     /// Returns the result of `step`, whose `step_name` is unique within the job. Every value that shapes the input
@@ -80,10 +83,10 @@ impl StepRunner {
         let environment = self.artifacts.store.get_environment();
         retry_transient(environment, RETRY_DELAY, || async {
             let mut slot = None;
-            if !is_urgent {
+            if !self.is_local {
                 let _turn = self.queue.lock().await;
                 let failed_ids = failed_ids.lock().clone();
-                slot = Some(self.pool.acquire_slot(&failed_ids).await);
+                slot = Some(self.pool.acquire_slot(&failed_ids, is_urgent).await);
             }
             let worker = slot.as_ref().map_or_else(|| cluster.get_local_member(), |slot| slot.worker.clone());
             let namespace = self.artifacts.namespace.clone();

@@ -45,9 +45,10 @@ impl WorkerPool {
     }
 
     /// Waits for a free slot, and takes it on the least busy indexer. An indexer in `failed_ids` or without the store
-    /// is used only if there is no other: one that fails every step always has free slots.
-    pub async fn acquire_slot(&self, failed_ids: &[NodeId]) -> WorkerSlot<'_> {
-        let _turn = self.queue.lock().await;
+    /// is used only if there is no other: one that fails every step always has free slots. With `is_urgent`, it exceeds
+    /// [`SLOTS_PER_WORKER`] instead of waiting.
+    pub async fn acquire_slot(&self, failed_ids: &[NodeId], is_urgent: bool) -> WorkerSlot<'_> {
+        let _turn = if is_urgent { None } else { Some(self.queue.lock().await) };
         loop {
             let mut workers = self.cluster.list_members_with_role(Role::Indexer);
             workers.retain(|worker| self.cluster.get_health(worker) != Health::Suspected);
@@ -59,7 +60,7 @@ impl WorkerPool {
             {
                 let mut counts = self.used_slot_counts.lock();
                 let get_count = |worker: &Member| counts.get(&worker.id).copied().unwrap_or(0);
-                workers.retain(|worker| get_count(worker) < SLOTS_PER_WORKER);
+                workers.retain(|worker| is_urgent || get_count(worker) < SLOTS_PER_WORKER);
                 // The local node counts as busier, because it also runs the flushes and the recall check.
                 let get_load =
                     |worker: &Member| 2 * get_count(worker) + 3 * usize::from(self.cluster.is_local(worker));

@@ -71,6 +71,19 @@ impl<'a> RecordGrowth<'a> {
     }
 }
 
+/// Describes the rows that the log of `snapshot` upserts from `first_entry_index` on, unless it also patches one.
+pub fn list_unpatched_sources(snapshot: &LoadedVersion, first_entry_index: usize) -> Option<Vec<Source>> {
+    let patches = snapshot.log.get_patches();
+    let entries = snapshot.log.get_entries().iter().zip(&snapshot.head.log).skip(first_entry_index);
+    let create_source = |(loaded, entry): (&pagevec_index::LogEntry, _)| {
+        let is_patched = !patches.is_empty()
+            && loaded.index.list_upserted_ids().any(|id| patches.find_patch(&id).is_some());
+        (!is_patched)
+            .then(|| Source::from_log_entry(&loaded.index, entry, RoaringBitmap::clone(&loaded.superseded)))
+    };
+    entries.map(create_source).collect()
+}
+
 /// Describes the log of `snapshot`. It reads the patched rows of the log, and those whose patch is too large for an
 /// overlay, and stores them with their patches applied.
 pub async fn prepare_flush_input(job: &Job, snapshot: &LoadedVersion) -> Result<FlushInput> {

@@ -4,6 +4,7 @@ mod compaction;
 pub mod context;
 mod flush;
 mod flush_input;
+mod flush_pipeline;
 mod import;
 mod import_conflicts;
 mod import_publication;
@@ -19,7 +20,7 @@ pub use self::maintenance_job::{EndedJob, JobLauncher, MaintenanceJob};
 /// Returns all kinds, in the order in which they take the free job slots.
 pub fn create_job_kinds() -> Vec<Box<dyn MaintenanceJob>> {
     vec![
-        Box::new(flush::FlushJob),
+        Box::new(flush_pipeline::FlushJob::default()),
         Box::new(placement::PlacementJob),
         Box::new(import::ImportBuildJob::default()),
         Box::new(compaction::CompactionJob::default()),

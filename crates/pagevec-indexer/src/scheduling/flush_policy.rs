@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use pagevec_catalog::ArtifactId;
+use pagevec_catalog::{ArtifactId, LogEntry};
 use pagevec_cluster::Cluster;
 use pagevec_serving::Limits;
 use pagevec_serving::state::{Head, list_committed_imports};
@@ -63,7 +63,7 @@ impl FlushPolicy {
         first_entry.take_if(|(id, _)| *id != first.id);
         let arrival_time = first_entry.get_or_insert((first.id, now)).1;
         let start_time = arrival_time + config.get_flush_interval();
-        let mut plan = FlushPlan { log_size: self.classify_log(head), start_time, is_deferred: false };
+        let mut plan = FlushPlan { log_size: self.classify_log(&head.log), start_time, is_deferred: false };
         if plan.log_size == LogSize::Large
             || head.find_oldest_logged_version() <= Some(head.purge.requested_version)
             || head.get_log_patch_bytes() * PATCH_FLUSH_FRACTION >= self.limits.max_log_patch_bytes
@@ -87,14 +87,15 @@ impl FlushPolicy {
         Some(plan)
     }
 
-    fn classify_log(&self, head: &Head) -> LogSize {
-        if head.get_log_index_bytes() * FLUSH_FRACTION >= self.limits.get_log_byte_limit(&self.cluster)
-            || head.log.len() * 3 >= self.limits.max_log_entry_count
+    pub fn classify_log(&self, log: &[LogEntry]) -> LogSize {
+        let index_bytes: u64 = log.iter().map(LogEntry::estimate_index_bytes).sum();
+        if index_bytes * FLUSH_FRACTION >= self.limits.get_log_byte_limit(&self.cluster)
+            || log.len() * 3 >= self.limits.max_log_entry_count
         {
             LogSize::Large
-        } else if head.log.len() > self.config.max_small_log_entry_count
-            || head.get_log_patch_bytes() > 0
-            || head.log.iter().map(|entry| entry.length).sum::<u64>() > self.config.max_small_log_bytes
+        } else if log.len() > self.config.max_small_log_entry_count
+            || log.iter().any(|entry| entry.patch_bytes > 0)
+            || log.iter().map(|entry| entry.length).sum::<u64>() > self.config.max_small_log_bytes
         {
             LogSize::Medium
         } else {

@@ -182,6 +182,11 @@ impl Scheduler {
             return Ok(Some(now));
         }
         let is_idle = self.running_jobs.count_jobs() == 0 && !is_flush_pending && backoff_end.is_none();
+        // The listing that follows finds the uploads that were never committed.
+        if is_idle && let Some(job) = head.find_newest_upload_job() {
+            self.term.commit_control(Control::ExpireJob { job_id: job.id }).await?;
+            return Ok(Some(now));
+        }
         if is_idle && !is_proof_due(&head) && self.gc_schedule.is_clean_at(head.version) {
             if self.gc_schedule.has_undecided_log() {
                 self.term.commit_control(Control::Advance).await?;

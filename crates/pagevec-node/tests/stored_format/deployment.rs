@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use pagevec_cluster::MemoryNetwork;
-use pagevec_node::{IndexerConfig, Node, NodeConfig, Role, Scope};
+use pagevec_node::{IndexerConfig, Limits, Node, NodeConfig, Role, Scope};
 use pagevec_storage::{Environment, FORMAT_VERSION, Priority, Store};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -38,6 +38,8 @@ pub struct Deployment {
     environment: Environment,
     /// The offset of the wall clock of the nodes that start later.
     pub clock_offset_ms: i64,
+    /// The limits of the nodes that start later.
+    pub limits: Limits,
     /// In the order in which the nodes started.
     pub node_environments: Mutex<Vec<Environment>>,
 }
@@ -53,6 +55,7 @@ impl Deployment {
             network: MemoryNetwork::new(Duration::from_millis(1)),
             environment,
             clock_offset_ms: 0,
+            limits: Limits::default(),
             node_environments: Mutex::default(),
         }
     }
@@ -127,6 +130,7 @@ impl Deployment {
         let seed = self.environment.draw_u64();
         let (environment, address) = (Environment::simulated(seed), format!("node-{seed}:1"));
         let mut config = NodeConfig { indexer, ..NodeConfig::new(role, MEMORY_BYTES, address.clone()) };
+        config.limits = self.limits.clone();
         // Every lookup calls the key index, which does not cover runs of format 1.
         config.segments.max_unindexed_task_count = 0;
         // Even a filter delete of two rows then logs digests of long ids.

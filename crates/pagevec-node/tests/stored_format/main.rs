@@ -12,6 +12,7 @@ mod format_3;
 mod generator;
 mod head_copies;
 mod interrupted_work;
+mod log_uploads;
 mod open_jobs;
 mod overlays;
 mod rows;

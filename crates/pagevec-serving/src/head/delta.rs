@@ -3,7 +3,7 @@
 //!
 //! Both lists only gain entries at the end and lose them at the start, so an entry determines all that precede it.
 
-use pagevec_catalog::{ArtifactId, Publication};
+use pagevec_catalog::{ArtifactId, LogEntry, Publication};
 use serde::{Deserialize, Serialize};
 
 use crate::state::Head;
@@ -14,6 +14,11 @@ type ListEnd<Key> = (Option<Key>, usize);
 /// The version alone identifies no publication, because it is reused if the copy of the head is lost during its commit.
 fn compute_publication_key(publication: &Publication) -> u64 {
     publication.version ^ publication.time_ms.reverse_bits()
+}
+
+/// The id alone identifies no log entry, because an uploaded object is committed again after such a loss.
+fn compute_log_key(entry: &LogEntry) -> ArtifactId {
+    entry.id ^ u128::from(entry.version ^ entry.time_ms.reverse_bits()) << 64
 }
 
 /// Describes the head that the receiver of a [`HeadDelta`] has.
@@ -30,7 +35,7 @@ impl KnownHead {
         Self {
             version: head.version,
             swap_id: head.swap_id,
-            log: (head.log.last().map(|entry| entry.id), head.log.len()),
+            log: (head.log.last().map(compute_log_key), head.log.len()),
             publications: (head.publications.back().map(compute_publication_key), head.publications.len()),
         }
     }
@@ -58,7 +63,7 @@ fn count_known_entries<Key: PartialEq>(mut keys: impl Iterator<Item = Key>, know
 
 impl HeadDelta {
     pub fn new(mut head: Head, known: &KnownHead) -> Self {
-        let omitted_log_count = count_known_entries(head.log.iter().map(|entry| entry.id), &known.log);
+        let omitted_log_count = count_known_entries(head.log.iter().map(compute_log_key), &known.log);
         let omitted_publication_count =
             count_known_entries(head.publications.iter().map(compute_publication_key), &known.publications);
         head.log.drain(..omitted_log_count);

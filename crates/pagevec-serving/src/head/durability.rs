@@ -34,7 +34,7 @@ pub fn record_durable_head(namespace: &Namespace, head: &Head) {
 pub fn is_durable_head(namespace: &Namespace, head: &Head) -> bool {
     // A commit starts only from a durable version, and no other version adds the same log object.
     let newest = namespace.get_newest_head();
-    let own_entry = head.find_new_log_entry();
+    let own_entry = head.find_own_log_entry();
     !head.commits_in_copy
         || *namespace.get_state::<DurableSwap>().0.lock() == (head.version, head.swap_id)
         || newest.is_successor_of(head)

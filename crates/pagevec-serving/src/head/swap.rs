@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use pagevec_catalog::{HeadCopy, Receipts, StoredMarker, find_artifact_version, format_part_key, get_epoch};
+use pagevec_catalog::{HeadCopy, Receipts, StoredMarker, find_artifact_version, format_part_key};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::{Priority, StoreError, SwapError};
 
@@ -40,10 +40,13 @@ struct RollbackCheck(AtomicBool);
 /// Returns whether `head` has a client's change to `base`.
 pub(super) fn needs_marker_update(base: &Head, head: &Head) -> bool {
     let [base_jobs, jobs] = [base, head].map(|head| {
-        head.jobs.iter().map(|job| &job.kind).filter(|kind| !matches!(kind, JobKind::Maintenance { .. }))
+        head.jobs
+            .iter()
+            .map(|job| &job.kind)
+            .filter(|kind| !matches!(kind, JobKind::Maintenance { .. } | JobKind::LogUpload { .. }))
     });
     base.version > 0
-        && (head.find_new_log_entry().is_some()
+        && (!head.list_new_log_entries().is_empty()
             || base.schema != head.schema
             || base.updated_at_ms != head.updated_at_ms
             || base.purge.requested_version != head.purge.requested_version
@@ -86,15 +89,11 @@ impl HeadReader {
         Ok(marker.filter(|_| is_current))
     }
 
-    /// Deletes the log object that `proposed` adds, in the background. No version may reference it. An object
-    /// of an earlier epoch remains, because another swap can still commit it.
+    /// Deletes the object that the committer has stored for `proposed`, in the background. No version may reference it.
+    /// An uploaded log object remains, because another swap can still commit it.
     pub(crate) fn discard_log_object(&self, namespace: &Namespace, proposed: &Head) {
-        let Some(entry) =
-            proposed.find_new_log_entry().filter(|entry| get_epoch(entry.id) == proposed.version)
-        else {
-            return;
-        };
-        let (store, key) = (self.store.clone(), format_part_key(&namespace.name, entry.id, 0));
+        let Some(id) = proposed.find_commit_artifact_id() else { return };
+        let (store, key) = (self.store.clone(), format_part_key(&namespace.name, id, 0));
         self.cluster.spawn(async move {
             if let Err(error) = store.delete(vec![key]).await {
                 tracing::warn!(%error, "cannot delete an unreferenced log object");

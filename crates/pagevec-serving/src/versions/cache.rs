@@ -433,10 +433,14 @@ impl RunSetSource for VersionCache {
         Box::pin(async move {
             let namespace = self.namespaces.open(&name)?;
             let known =
-                self.get_loaded_version(&namespace).map(|known| (known.head.version, known.log.clone()));
-            let (known_version, mut known_log) = known.unwrap_or_default();
+                self.get_loaded_version(&namespace).map(|known| (known.head.clone(), known.log.clone()));
+            let (known_head, mut known_log) = known.unwrap_or_default();
             // An older object that `known_log` lacks belongs to a pinned or a flushed version.
-            let newer_extents = extents.iter().filter(|extent| get_epoch(extent.artifact_id) > known_version);
+            let newer_extents = extents.iter().rev().take_while(|extent| {
+                let epoch = get_epoch(extent.artifact_id);
+                known_head.log.last().is_none_or(|entry| entry.id != extent.artifact_id)
+                    && (epoch > known_head.version || known_head.find_job(epoch).is_some())
+            });
             if newer_extents.map(|extent| extent.length).sum::<u64>() > MAX_MISSING_LOG_BYTES {
                 known_log =
                     self.confirm_version(&namespace).await.map_or(known_log, |current| current.log.clone());

@@ -60,6 +60,16 @@ impl LoadedVersion {
         self.index.global_runs.clone()
     }
 
+    /// Returns the state after the first `entry_count` log entries, for their flush. It is no published version.
+    pub fn truncate_log(&self, entry_count: usize) -> Self {
+        let mut head = Head::clone(&self.head);
+        head.log.truncate(entry_count);
+        let mut log = LogView::default();
+        self.log.get_entries()[..entry_count].iter().for_each(|entry| log.push(entry.index.clone()));
+        let log_indexes = self.log_indexes.iter().take(entry_count).cloned().collect();
+        Self { head: head.into(), index: self.index.clone(), log, log_indexes }
+    }
+
     pub(super) fn get_log_memory_bytes(&self) -> u64 {
         self.log.get_entries().iter().map(|entry| entry.index.get_memory_bytes() as u64).sum()
     }

@@ -7,6 +7,7 @@ use pagevec_error::Result;
 use pagevec_index::{Extent, LogIndex, LogView};
 use pagevec_storage::Retention;
 use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::cache::VersionCache;
 use super::log_sections::{LOAD_CONCURRENCY, is_bulk_load};
@@ -26,8 +27,9 @@ impl VersionCache {
         let Some(&last_extent) = extents[known_log.count_common_entries(extents)..].last() else {
             return Ok(known_log);
         };
-        // The last object and the object count identify a prefix, and no stored page is empty.
-        let extent = Extent { offset: extents.len() as u64, length: 0, ..last_extent };
+        // An uploaded object does not determine its predecessors, so the key has their hash. No stored page is empty.
+        let id_bytes = Vec::from_iter(extents.iter().flat_map(|extent| extent.artifact_id.to_le_bytes()));
+        let extent = Extent { offset: xxh3_64(&id_bytes), length: 0, ..last_extent };
         let key = NamespaceKey::new(&namespace.name).get_page_key(extent);
         let start_load = || self.clone().build_evictable_log(namespace, known_log, extents.to_vec());
         Ok(LogView::clone(&*self.page_loader.load_detached(key, Retention::Transient, 0, start_load).await?))

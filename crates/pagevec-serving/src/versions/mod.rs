@@ -17,4 +17,4 @@ pub use self::cache::{Derivation, Prepare, Refresh, VersionCache};
 pub(crate) use self::load_limits::LoadLimits;
 pub use self::loaded::{LoadedIndex, LoadedVersion};
 pub use self::pinned::PinnedVersion;
-pub use self::recent_logs::LogFetcher;
+pub use self::recent_logs::{LogFetcher, make_upload_nonce};

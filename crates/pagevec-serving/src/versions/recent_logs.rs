@@ -1,12 +1,12 @@
-//! The index sections of new log objects, which query nodes fetch from the committer instead of the store.
+//! The index sections of new log objects, which query nodes fetch from the node that has stored them instead of the store.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagevec_catalog::ArtifactId;
-use pagevec_cluster::{Cluster, Member, Rpc};
+use pagevec_catalog::{ArtifactId, get_nonce};
+use pagevec_cluster::{Cluster, Member, NodeId, Rpc};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::SingleFlight;
 use parking_lot::Mutex;
@@ -18,6 +18,14 @@ use crate::namespace::{Namespace, NamespaceRegistry};
 const MAX_SECTION_COUNT: usize = 256;
 const MAX_SECTION_BYTES: usize = 8 << 20;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// The other bits of an upload's nonce are those of the uploader's node id.
+const UPLOAD_NUMBER_MASK: u64 = (1 << 40) - 1;
+
+/// Returns the nonce of the log object that `node_id` uploads as its `upload_number`. Node ids are random, and so is the
+/// first nonce of each process.
+pub fn make_upload_nonce(node_id: NodeId, upload_number: u64) -> u64 {
+    node_id.0 & !UPLOAD_NUMBER_MASK | node_id.0.wrapping_add(upload_number) & UPLOAD_NUMBER_MASK
+}
 
 /// The sections of all namespaces that this node wrote or relayed last.
 #[derive(Default)]
@@ -52,7 +60,7 @@ impl RecentLogs {
 struct FetchLog {
     namespace: Arc<str>,
     id: ArtifactId,
-    /// Whether the receiver is to fetch a section that it lacks from the committer.
+    /// Whether the receiver is to fetch a section that it lacks from its origin.
     should_relay: bool,
 }
 
@@ -84,25 +92,31 @@ impl LogFetcher {
         }
         if !should_relay {
             let message =
-                format!("the committer does not hold log object {id:032x} of namespace {:?}", namespace.name);
+                format!("the node does not hold log object {id:032x} of namespace {:?}", namespace.name);
             return Err(Error::new(ErrorCode::VersionRetired, message));
         }
         namespace.get_state::<RelayFetches>().0.join_load(id, |_| self.relay_log(namespace.clone(), id)).await
     }
 
     async fn relay_log(self: Arc<Self>, namespace: Arc<Namespace>, id: ArtifactId) -> Result<Bytes> {
-        let bytes =
-            self.request_log(&self.election.elect_committer(&namespace), &namespace, id, false).await?;
+        let bytes = self.request_log(&self.find_origin(&namespace, id), &namespace, id, false).await?;
         self.recent_logs.insert(&namespace.name, id, bytes.clone());
         Ok(bytes)
     }
 
-    /// Fetches the index section of the log object `id` from the committer, through a relay if there is one.
+    /// Returns the node that has probably stored the log object `id`.
+    fn find_origin(&self, namespace: &Namespace, id: ArtifactId) -> Member {
+        let members = self.cluster.get_members();
+        let uploader = members.iter().find(|member| member.id.0 ^ get_nonce(id) <= UPLOAD_NUMBER_MASK);
+        uploader.cloned().unwrap_or_else(|| self.election.elect_committer(namespace))
+    }
+
+    /// Fetches the index section of the log object `id` from its origin, through a relay if there is one.
     pub async fn fetch_log(&self, namespace: &Namespace, id: ArtifactId) -> Result<Bytes> {
-        let committer = self.election.elect_committer(namespace);
-        match self.election.elect_log_relay(id).filter(|_| !self.cluster.is_local(&committer)) {
+        let origin = self.find_origin(namespace, id);
+        match self.election.elect_log_relay(id).filter(|_| !self.cluster.is_local(&origin)) {
             Some(relay) => self.request_log(&relay, namespace, id, true).await,
-            None => self.request_log(&committer, namespace, id, false).await,
+            None => self.request_log(&origin, namespace, id, false).await,
         }
     }
 

@@ -10,6 +10,7 @@ use pagevec_storage::Environment;
 use tokio::time::{Instant, sleep};
 
 use super::idempotency::Repetition;
+use super::log_uploader::{LogUpload, LogUploader};
 use super::operation::{Control, Operation};
 use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
 use super::repetition::{RepetitionResolver, Resolution};
@@ -29,6 +30,7 @@ pub struct CommitClient {
     pub(crate) namespaces: Arc<NamespaceRegistry>,
     pub(crate) election: Arc<Election>,
     pub(crate) repetition_resolver: RepetitionResolver,
+    pub(crate) uploader: LogUploader,
     pub(crate) timeout: Duration,
     pub(crate) max_filter_delete_count: usize,
 }
@@ -145,28 +147,32 @@ impl CommitClient {
         if let Some(identity) = identity {
             self.environment.label_id(request_id, identity.get_lookup_hash());
         }
+        let mut upload = self.uploader.upload_write(&namespace, &operation).await;
         'attempt: loop {
-            let mut repetition =
-                match self.commit(&namespace, request_id, operation.clone(), identity, deadline).await {
-                    Ok(Ok(committed)) => return Ok(committed),
-                    Ok(Err(repetition)) => repetition,
-                    Err(error)
-                        if error.code == ErrorCode::WriteBacklog
-                            && start_time.elapsed() + BACKLOG_RETRY_DELAY <= backlog_timeout =>
-                    {
-                        sleep(BACKLOG_RETRY_DELAY).await;
-                        continue;
-                    }
-                    Err(error) => return Err(error),
-                };
+            let mut repetition = match self
+                .commit(&namespace, request_id, operation.clone(), &mut upload, identity, deadline)
+                .await
+            {
+                Ok(Ok(committed)) => return Ok(committed),
+                Ok(Err(repetition)) => repetition,
+                Err(error)
+                    if error.code == ErrorCode::WriteBacklog
+                        && start_time.elapsed() + BACKLOG_RETRY_DELAY <= backlog_timeout =>
+                {
+                    sleep(BACKLOG_RETRY_DELAY).await;
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
             let attempt = identity.expect("an operation without an identity is never a repetition");
             loop {
                 let Resolution { response, recording } = (self.repetition_resolver)
                     .resolve_repetition(&namespace, &operation, attempt, repetition, deadline)
                     .await;
                 let Some(recording) = recording else { return response };
-                let outcome =
-                    self.commit(&namespace, request_id, Arc::new(recording), identity, deadline).await;
+                let outcome = self
+                    .commit(&namespace, request_id, Arc::new(recording), &mut None, identity, deadline)
+                    .await;
                 // Concurrent attempts have been matched with all recorded retries, so this one follows them as a new call.
                 if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Conflict) {
                     continue 'attempt;
@@ -188,6 +194,7 @@ impl CommitClient {
                 namespace,
                 self.environment.draw_u64(),
                 Arc::new(Operation::Control(control)),
+                &mut None,
                 None,
                 Instant::now() + self.timeout,
             )
@@ -195,12 +202,14 @@ impl CommitClient {
         Ok(outcome.expect("an operation without an identity is never a repetition"))
     }
 
-    /// Commits `operation` at most once, through as many committers as it takes.
+    /// Commits `operation` at most once, through as many committers as it takes. While `upload` is set, the attempts send it
+    /// in place of `operation`.
     async fn commit(
         &self,
         namespace: &Arc<Namespace>,
         request_id: u64,
         operation: Arc<Operation>,
+        upload: &mut Option<LogUpload>,
         identity: Option<WriteIdentity>,
         deadline: Instant,
     ) -> Result<Result<Committed, Repetition>> {
@@ -210,42 +219,53 @@ impl CommitClient {
         let mut is_undecided = false;
         // The last attempt is usually cut short by the deadline, which tells nothing about the cause.
         let mut reported_error = None;
+        // An object that has left the log is garbage, so only calls with the same base may commit it.
+        upload.take_if(|upload| upload.may_be_committed);
         loop {
             let request = Commit {
                 namespace: namespace.name.clone(),
                 request_id,
                 base_version,
                 min_version: namespace.get_min_version(),
-                operation: operation.clone(),
+                operation: upload.as_ref().map_or(&operation, |upload| &upload.operation).clone(),
                 identity,
                 timeout: deadline.saturating_duration_since(Instant::now()),
             };
-            let (error, can_retry) =
-                match self.sender.send_commit(&self.election.elect_committer(namespace), request).await {
-                    Ok(CommitReply::Committed(committed)) => {
-                        namespace.observe_published_version(committed.version);
-                        return Ok(Ok(committed));
-                    }
-                    Ok(CommitReply::Repeated(repetition)) => return Ok(Err(repetition)),
-                    Ok(CommitReply::Aborted(cause)) => return Err(create_unknown_outcome_error(&cause)),
-                    Ok(CommitReply::StaleBase { version }) => {
-                        let message = format!(
-                            "version {version} no longer has all receipts since version {base_version}"
-                        );
-                        base_version = version;
-                        (Error::new(ErrorCode::Overloaded, message), !is_undecided)
-                    }
-                    Err(error)
-                        if matches!(error.code, ErrorCode::NodeUnreachable | ErrorCode::OutcomeUnknown) =>
-                    {
-                        is_undecided = true;
-                        (error, true)
-                    }
-                    Err(error) => {
-                        let can_retry = is_undecided && error.is_transient();
-                        (error, can_retry)
-                    }
-                };
+            // The caller can be dropped during the call.
+            upload.iter_mut().for_each(|upload| upload.may_be_committed = true);
+            let reply = self.sender.send_commit(&self.election.elect_committer(namespace), request).await;
+            let may_be_committed = match &reply {
+                Ok(reply) => matches!(reply, CommitReply::Committed(_) | CommitReply::Aborted(_)),
+                Err(error) => matches!(error.code, ErrorCode::NodeUnreachable | ErrorCode::OutcomeUnknown),
+            };
+            upload.iter_mut().for_each(|upload| upload.may_be_committed = is_undecided || may_be_committed);
+            let (error, can_retry) = match reply {
+                Ok(CommitReply::StaleUpload) => {
+                    self.environment.count_event_if(true, "stale log upload");
+                    *upload = None;
+                    continue;
+                }
+                Ok(CommitReply::Committed(committed)) => {
+                    namespace.observe_published_version(committed.version);
+                    return Ok(Ok(committed));
+                }
+                Ok(CommitReply::Repeated(repetition)) => return Ok(Err(repetition)),
+                Ok(CommitReply::Aborted(cause)) => return Err(create_unknown_outcome_error(&cause)),
+                Ok(CommitReply::StaleBase { version }) => {
+                    let message =
+                        format!("version {version} no longer has all receipts since version {base_version}");
+                    base_version = version;
+                    (Error::new(ErrorCode::Overloaded, message), !is_undecided)
+                }
+                Err(error) if may_be_committed => {
+                    is_undecided = true;
+                    (error, true)
+                }
+                Err(error) => {
+                    let can_retry = is_undecided && error.is_transient();
+                    (error, can_retry)
+                }
+            };
             if error.code != ErrorCode::NodeUnreachable {
                 reported_error = Some(error.clone());
             }

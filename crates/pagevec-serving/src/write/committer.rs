@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use pagevec_catalog::{IdempotencyRecord, Receipt, WriteIdentity, write_pinned_head};
+use pagevec_catalog::{IdempotencyRecord, Receipt, WriteIdentity, make_artifact_id, write_pinned_head};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result, catch_panic};
 use pagevec_storage::{Environment, Priority, Store};
@@ -25,6 +25,8 @@ use super::group::{Group, Proposal};
 use super::idempotency::{IdempotencyStore, Repetition};
 use super::import_receipts::ReceiptUpdate;
 use super::import_reconciler::ImportReconciler;
+use super::log_encoder::LogEncoder;
+use super::log_uploader::find_bulk_write;
 use super::operation::Operation;
 use super::protocol::{Commit, CommitReply, Committed};
 use super::queue::{DrainEstimator, Pending, WRITE_COPY_COUNT, sort_requests, take_group};
@@ -297,7 +299,15 @@ impl Committer {
         if let Err(error) = &receipt_update {
             preconditions[0] = Err(error.clone());
         }
+        let bulk_writes =
+            group.iter().chain(&*waiting).map(|pending| &*pending.request.operation).filter(|operation| {
+                matches!(operation, Operation::Upload(_))
+                    || find_bulk_write(operation, self.limits.min_upload_bytes).is_some()
+            });
+        let min_bulk_write_count = self.limits.min_bulk_write_count;
+        let is_bulk_load = bulk_writes.take(min_bulk_write_count).count() == min_bulk_write_count;
         let inputs = Group {
+            is_bulk_load,
             preconditions,
             name: namespace.name.clone(),
             base: base.head.clone(),
@@ -306,12 +316,15 @@ impl Committer {
                 .import_reconciler
                 .reconcile_import(namespace, &base.head, &group[0].request.operation)
                 .await,
-            duplicate_detector: Arc::clone(namespace.get_state()),
-            log_nonce: self.environment.draw_u64(),
-            log_byte_limit: self
-                .limits
-                .get_log_byte_limit(&self.cluster)
-                .min(self.segment_cache.get_log_capacity()),
+            encoder: LogEncoder {
+                name: namespace.name.clone(),
+                id: make_artifact_id(base.head.version + 1, self.environment.draw_u64()),
+                duplicate_detector: Arc::clone(namespace.get_state()),
+                log_byte_limit: self
+                    .limits
+                    .get_log_byte_limit(&self.cluster)
+                    .min(self.segment_cache.get_log_capacity()),
+            },
             now_ms: self.environment.get_unix_time_ms(),
             limits: self.limits.clone(),
         };
@@ -319,7 +332,7 @@ impl Committer {
         self.count_group_events(&base.head, group, &proposal);
         let Proposal { mut head, log_object, admissions, .. } = proposal;
         let version = head.version;
-        let log_id = head.find_new_log_entry().map(|entry| entry.id);
+        let log_id = head.find_own_log_entry().map(|entry| entry.id);
         let mut results = Vec::new();
         for admission in admissions {
             let index = results.len();
@@ -358,10 +371,7 @@ impl Committer {
                     receipts.idempotency.records.push(record);
                 }
             }
-            let store_log = async {
-                let Some(bytes) = log_object else { return Ok(()) };
-                self.store_log_object(namespace, &head, bytes).await
-            };
+            let store_log = self.store_log_object(namespace, &head, log_object);
             let update_archives = async {
                 let marker =
                     self.head_reader.verify_base(namespace, &base.head).await?.ok_or_else(conflict)?;
@@ -436,9 +446,12 @@ impl Committer {
             && writes.filter(|write| write.delete_filter.is_some()).count() > 1;
         let has_deferral =
             proposal.admissions.iter().any(|admission| matches!(admission, Err(Exclusion::Deferred)));
+        let new_entries = proposal.head.list_new_log_entries();
         for (has_occurred, event) in [
             (is_shared, "shared filter commit"),
             (logs_several_filters, "shared filter commit during an import"),
+            (new_entries.len() > usize::from(proposal.log_object.is_some()), "committed log upload"),
+            (new_entries.len() > 1, "commit of several log objects"),
             (has_deferral, "write deferred after its evaluation"),
             (proposal.has_corrections, "filter with corrected matches"),
         ] {
@@ -465,15 +478,19 @@ impl Committer {
         self.copy_checker.check_destination(namespace, &base.head, &request.operation).await
     }
 
-    async fn store_log_object(&self, namespace: &Namespace, head: &Head, bytes: Bytes) -> Result<()> {
-        let entry = head.log.last().expect("the proposal has added an entry");
-        let index_section = Bytes::copy_from_slice(&bytes[..entry.index_length as usize]);
-        Artifacts::new(&self.store, &namespace.name, Priority::Head).put(entry.id, 0, bytes).await?;
-        self.target_resolver.version_cache.log_fetcher.recent_logs.insert(
-            &namespace.name,
-            entry.id,
-            index_section,
-        );
+    /// Stores the object of [`Head::find_commit_artifact_id`]. `bytes` is [`Proposal::log_object`].
+    async fn store_log_object(&self, namespace: &Namespace, head: &Head, bytes: Option<Bytes>) -> Result<()> {
+        let Some(id) = head.find_commit_artifact_id() else { return Ok(()) };
+        let bytes = bytes.unwrap_or_default();
+        Artifacts::new(&self.store, &namespace.name, Priority::Head).put(id, 0, bytes.clone()).await?;
+        if let Some(entry) = head.find_own_log_entry() {
+            let index_section = Bytes::copy_from_slice(&bytes[..entry.index_length as usize]);
+            self.target_resolver.version_cache.log_fetcher.recent_logs.insert(
+                &namespace.name,
+                id,
+                index_section,
+            );
+        }
         Ok(())
     }
 }

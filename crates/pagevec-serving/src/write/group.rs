@@ -3,38 +3,35 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagevec_catalog::{LogEntry, make_artifact_id};
+use pagevec_catalog::LogEntry;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{DuplicateDetector, Schema, WriteRequest, write_log};
-use parking_lot::Mutex;
+use pagevec_index::{Schema, WriteRequest};
 
 use super::changed_rows::ChangedRows;
 use super::delete_matcher::count_disjoint_rows;
 use super::evaluation::{Evaluation, Exclusion};
-use super::log_merge::{AcceptedWrite, merge_delete_filters, merge_writes};
+use super::log_encoder::LogEncoder;
+use super::log_merge::AcceptedWrite;
+use super::log_uploader::UploadedWrite;
 use super::operation::{Control, Operation, adopt_schema};
 use super::pending_rows::check_pending_range_delete;
 use super::pending_schema::conform_write;
-use crate::later_writes::append_delete_filter;
 use crate::limits::Limits;
-use crate::state::{Head, create_missing_namespace_error, list_committed_imports};
-
-/// The 8-bit vector of a near-duplicate is padded to at least this length.
-const MIN_QUANTIZED_ROW_BYTES: usize = 128;
+use crate::state::{Head, create_missing_namespace_error};
 
 /// The inputs of one swap.
 pub struct Group {
     pub name: Arc<str>,
     pub base: Arc<Head>,
-    /// One control operation, or any number of writes.
+    /// One control operation, or any number of writes and then of uploads.
     pub operations: Vec<Arc<Operation>>,
     /// For each operation, the result of the checks at `base` that need more than the head.
     pub preconditions: Vec<Result<()>>,
     /// What the swap writes if it publishes an import.
     pub import_write: Result<WriteRequest>,
-    pub duplicate_detector: Arc<Mutex<DuplicateDetector>>,
-    pub log_nonce: u64,
-    pub log_byte_limit: u64,
+    pub encoder: LogEncoder,
+    /// See [`Limits::min_bulk_write_count`].
+    pub is_bulk_load: bool,
     pub now_ms: u64,
     pub limits: Limits,
 }
@@ -42,7 +39,7 @@ pub struct Group {
 /// A head that is ready to be swapped in once `log_object` is stored.
 pub struct Proposal {
     pub head: Head,
-    /// The content of the last entry of `head.log`, if this swap adds it.
+    /// The content of [`Head::find_own_log_entry`].
     pub log_object: Option<Bytes>,
     /// For each operation, the rows that it changes after the accepted ones before it.
     pub admissions: Vec<Result<Evaluation, Exclusion>>,
@@ -61,10 +58,12 @@ impl Group {
         let mut writes = Vec::new();
         let mut admissions = Vec::new();
         let mut changed_rows = ChangedRows::default();
+        let accept_request = |request| AcceptedWrite { request, evaluation: Evaluation::default() };
+        let own_operations =
+            self.operations.iter().take_while(|operation| !matches!(***operation, Operation::Upload(_)));
         for ((operation, precondition), evaluation) in
-            self.operations.iter().zip(&self.preconditions).zip(evaluations)
+            own_operations.zip(&self.preconditions).zip(evaluations)
         {
-            let accept_request = |request| AcceptedWrite { request, evaluation: Evaluation::default() };
             let admission = precondition.clone().map_err(Exclusion::from).and_then(|()| match &**operation {
                 Operation::Control(control) => Ok(accept_request(self.admit_control(&mut head, control)?)),
                 Operation::Write(request) => self.admit_write(&mut head, request.clone(), |request| {
@@ -72,6 +71,7 @@ impl Group {
                         .correct_evaluation(&writes, request, evaluation?, &self.base, &self.limits)
                         .ok_or(Exclusion::Deferred)
                 }),
+                Operation::Upload(_) => unreachable!("`own_operations` has no upload"),
                 Operation::RecordAttempt { .. } | Operation::FindRepetition => {
                     Ok(accept_request(WriteRequest::default()))
                 }
@@ -80,11 +80,24 @@ impl Group {
         }
         // A deleted namespace has no log, although it records attempts.
         head.log_only_until_ms = head.log_only_until_ms.filter(|_| head.schema.is_some());
-        let log_object = head.schema.as_ref().and_then(|schema| self.encode_log(schema, &mut writes));
+        let log_object =
+            head.schema.as_ref().and_then(|schema| self.encoder.encode_log(&self.base, schema, &mut writes));
         let log_object = log_object.map(|(entry, bytes)| {
-            head.log.push(entry);
+            head.log.push(LogEntry { version: head.version, time_ms: self.now_ms, ..entry });
             bytes
         });
+        for (operation, precondition) in
+            self.operations.iter().zip(&self.preconditions).skip(admissions.len())
+        {
+            let Operation::Upload(write) = &**operation else {
+                unreachable!("the uploads of a swap are last")
+            };
+            let admission = precondition
+                .clone()
+                .map_err(Exclusion::from)
+                .and_then(|()| self.admit_upload(&mut head, write));
+            admissions.push(admission.map(|()| writes.push(accept_request(WriteRequest::default()))));
+        }
         let mut writes = writes.into_iter();
         let mut take_evaluation = |()| writes.next().expect("each accepted operation has a write").evaluation;
         let admissions =
@@ -123,67 +136,52 @@ impl Group {
         if let Some(targets) = &evaluation.targets {
             targets.restrict_request(&mut request);
         }
-        let (entry_count, byte_count) = (head.log.len(), head.get_log_index_bytes());
-        // The log exceeds its limit by at most one entry. That is the largest, so a bulk write blocks no small one.
-        let largest_bytes = head.log.iter().map(LogEntry::estimate_index_bytes).max().unwrap_or(0);
-        let counted_bytes = byte_count - largest_bytes.saturating_sub(bound_index_bytes(&request));
-        if entry_count >= self.limits.max_log_entry_count || counted_bytes >= self.log_byte_limit {
-            let message = format!(
-                "the unindexed log of namespace {:?} is full: {entry_count} of {} entries, {byte_count} of {} bytes \
-                 of codes and ids; writes resume when an indexer has caught up",
-                self.name, self.limits.max_log_entry_count, self.log_byte_limit
-            );
-            return Err(Error::new(ErrorCode::WriteBacklog, message).into());
-        }
-        // The writes of one swap share an update time.
-        head.updated_at_ms = self.base.updated_at_ms;
-        adopt_schema(head, schema, self.now_ms);
-        head.import_receipts.repeatable_import = None;
+        self.check_log_capacity(head, bound_index_bytes(&request))?;
+        self.record_write(head, schema);
         head.is_provisional &= request.upserts.is_empty() && request.schema == Default::default();
         Ok(AcceptedWrite { request, evaluation })
     }
 
-    fn encode_log(&self, schema: &Schema, writes: &mut [AcceptedWrite]) -> Option<(LogEntry, Bytes)> {
-        // The filter also applies to the rows of committed imports, which cannot be matched yet.
-        let has_import = list_committed_imports(&self.base).next().is_some();
-        let delete_filter = if has_import { merge_delete_filters(writes) } else { None };
-        let (rows, edits) = merge_writes(schema.dimension, writes);
-        let patch_bytes = edits.patches.iter().map(|group| group.get_memory_bytes() as u64).sum();
-        if rows.is_empty() && edits.deletes.is_empty() && patch_bytes == 0 && delete_filter.is_none() {
-            return None;
+    /// Appends the entry of `write`.
+    fn admit_upload(&self, head: &mut Head, write: &UploadedWrite) -> Result<(), Exclusion> {
+        // An earlier write of this swap has changed the schema.
+        let schema = head.schema.clone().filter(|_| write.can_follow(head)).ok_or(Exclusion::Deferred)?;
+        self.check_log_capacity(head, write.entry.estimate_index_bytes())?;
+        self.record_write(head, schema);
+        head.is_provisional = false;
+        head.log.push(LogEntry { version: head.version, time_ms: self.now_ms, ..write.entry });
+        Ok(())
+    }
+
+    /// Fails unless a write of `index_bytes` can follow the log of `head`.
+    fn check_log_capacity(&self, head: &Head, index_bytes: u64) -> Result<()> {
+        let entry_count = head.log.len();
+        let byte_count = head.get_log_index_bytes();
+        // The log exceeds its limit by at most one entry. That is the largest, so a bulk write blocks no small one.
+        let largest_bytes = head.log.iter().map(LogEntry::estimate_index_bytes).max().unwrap_or(0);
+        let counted_bytes = byte_count - largest_bytes.saturating_sub(index_bytes);
+        if entry_count >= self.limits.max_log_entry_count || counted_bytes >= self.encoder.log_byte_limit {
+            let message = format!(
+                "the unindexed log of namespace {:?} is full: {entry_count} of {} entries, {byte_count} of {} bytes \
+                 of codes and ids; writes resume when an indexer has caught up",
+                self.name, self.limits.max_log_entry_count, self.encoder.log_byte_limit
+            );
+            return Err(Error::new(ErrorCode::WriteBacklog, message));
         }
-        let version = self.base.version + 1;
-        let id = make_artifact_id(version, self.log_nonce);
-        let mut near_duplicates = self.duplicate_detector.lock().find_near_duplicates(&rows, schema.metric);
-        // Their 8-bit vectors only save reads, so they must not bring the log near its limit.
-        let spare_bytes = (self.log_byte_limit / 2).saturating_sub(self.base.get_log_index_bytes());
-        near_duplicates.truncate(spare_bytes as usize / schema.dimension.max(MIN_QUANTIZED_ROW_BYTES));
-        let (delete_count, row_bytes) = (edits.deletes.len() as u32, rows.get_memory_bytes() as u64);
-        let (mut bytes, index_length) =
-            write_log(id, &rows, edits, schema.metric, &near_duplicates, &schema.list_text_indexes());
-        if let Some(mut filter) = delete_filter {
-            // Imports without `common_attribute_hashes` cannot be checked, so their rows that lack the attribute are kept.
-            filter.exclude_missing_from_ranges();
-            // See `check_imported_text_indexes`.
-            filter.assume_indexed_values();
-            append_delete_filter(&self.name, id, &filter, &mut bytes);
+        Ok(())
+    }
+
+    /// Makes the changes to `head` that all accepted writes have in common.
+    fn record_write(&self, head: &mut Head, schema: Schema) {
+        // The writes of one swap share an update time.
+        head.updated_at_ms = self.base.updated_at_ms;
+        adopt_schema(head, schema, self.now_ms);
+        head.import_receipts.repeatable_import = None;
+        if self.is_bulk_load {
+            head.renew_upload_job(self.now_ms);
+            // Only a leader ends that job.
+            head.log_only_until_ms = None;
         }
-        let (length, row_count) = (bytes.len() as u64, rows.len() as u32);
-        let time_ms = self.now_ms;
-        Some((
-            LogEntry {
-                id,
-                version,
-                index_length,
-                length,
-                row_count,
-                delete_count,
-                row_bytes,
-                patch_bytes,
-                time_ms,
-            },
-            bytes.into(),
-        ))
     }
 }
 

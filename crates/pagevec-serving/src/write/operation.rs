@@ -16,6 +16,7 @@ use super::import_jobs::{
     ImportRequest, admit_import_schemas, commit_client_import, discard_import, find_uploading_import,
 };
 use super::import_receipts::ImportContent;
+use super::log_uploader::UploadedWrite;
 use super::retention::RetentionChange;
 use crate::limits::Limits;
 use crate::state::{
@@ -31,7 +32,9 @@ const MAX_JOB_BYTES: usize = 64 << 10;
 #[expect(clippy::large_enum_variant, reason = "an operation is always in an `Arc`")]
 pub enum Operation {
     Write(WriteRequest),
-    /// Has a swap to itself, so that a job id is also no log object's epoch.
+    /// Follows the other writes of its swap, whose evaluation does not know its rows.
+    Upload(UploadedWrite),
+    /// Has a swap to itself, so that the id of its job is also no log object's epoch.
     Control(Control),
     /// Stores only the idempotency record of an ambiguous attempt. With `max_executed_version`, it does so only if no
     /// equal request has been executed after that version. That of an unmarked attempt fails with `Conflict` if the
@@ -122,7 +125,7 @@ pub enum Control {
     EndJob {
         job_id: u64,
     },
-    /// Like `EndJob`, but also for the snapshot of a deletion, which no client may end by its id.
+    /// Like `EndJob`, but also for log uploads and the snapshot of a deletion, which no client may end by their ids.
     ExpireJob {
         job_id: u64,
     },
@@ -142,7 +145,7 @@ pub enum Control {
         job_id: u64,
         time_ms: Option<u64>,
     },
-    /// Changes only the version, which makes every uploaded and uncommitted log object garbage.
+    /// Changes only the version, which makes the log object of every other proposal for it garbage.
     Advance,
     /// Ends the maintenance job, provided that nothing has happened since `expected_version`. `due_ms` is the time
     /// of the next work other than indexing the log.
@@ -297,6 +300,8 @@ impl Control {
             Self::Publish(change) => change.apply(head, now_ms)?,
             Self::RecordErasure { job_id, proof, is_bucket_versioned } => {
                 head.find_job(*job_id).ok_or_else(|| create_missing_job_error(*job_id))?;
+                // The second listing must find the uploads that have followed the request.
+                head.close_upload_jobs();
                 head.purge.record_proof(proof.clone(), *is_bucket_versioned, now_ms);
             }
             Self::RecordCollectionFailure { job_id, time_ms } => {
@@ -392,7 +397,7 @@ pub(super) fn is_maintenance(job: &Job<ImportState>) -> bool {
 }
 
 fn is_import_or_export(job: &Job<ImportState>) -> bool {
-    !is_maintenance(job) && job.get_pin().is_none_or(|pin| pin.name.is_none())
+    !is_maintenance(job) && !job.is_log_upload() && job.get_pin().is_none_or(|pin| pin.name.is_none())
 }
 
 pub(super) fn add_client_job(head: &mut Head, kind: JobKind, now_ms: u64, limits: &Limits) -> Result<()> {

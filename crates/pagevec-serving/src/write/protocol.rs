@@ -43,6 +43,8 @@ pub enum CommitReply {
     StaleBase {
         version: u64,
     },
+    /// This attempt took no effect, because the job of its log object has ended or the schema has changed.
+    StaleUpload,
     /// The outcome is unknown, and a repetition would fail too: the committer panicked, or the store denies its swaps.
     Aborted(Error),
 }

@@ -80,6 +80,10 @@ impl Pending {
         self.memory.get_byte_count() / WRITE_COPY_COUNT
     }
 
+    fn is_upload(&self) -> bool {
+        matches!(*self.request.operation, Operation::Upload(_))
+    }
+
     fn is_control(&self) -> bool {
         matches!(*self.request.operation, Operation::Control(_))
     }
@@ -137,7 +141,15 @@ impl Pending {
             RequestStatus::Absent => {
                 self.request.base_version = self.request.base_version.max(version);
                 self.undecided_version.take_if(|undecided_version| *undecided_version <= version);
-                return (!self.reply.is_closed()).then_some(self);
+                if !matches!(&*self.request.operation, Operation::Upload(write) if !write.can_follow(&stored.head))
+                {
+                    return (!self.reply.is_closed()).then_some(self);
+                }
+                match self.undecided_version {
+                    Some(_) => self
+                        .fail(Error::new(ErrorCode::Overloaded, "the head is older than an earlier attempt")),
+                    None => self.send_reply(CommitReply::StaleUpload),
+                }
             }
         }
         None
@@ -202,6 +214,7 @@ pub fn take_group(waiting: &mut VecDeque<Pending>, base: &Head, limits: &Limits)
             group.extend(waiting.remove(index));
         }
     }
+    group.sort_by_key(Pending::is_upload);
     group
 }
 
@@ -292,7 +305,7 @@ impl DrainEstimator {
                 if pending.is_serialized() { filled_swaps.max(serial_swaps) } else { filled_swaps }.floor();
             let expected_time = self.estimate_duration(swap_count as u32 + 1);
             let remaining_time = pending.deadline.saturating_duration_since(now);
-            let can_refuse = pending.request.operation.get_write().is_some()
+            let can_refuse = (pending.request.operation.get_write().is_some() || pending.is_upload())
                 && pending.undecided_version.is_none()
                 && (swap_count > 0.0 || pending.deferral_count > 0);
             if can_refuse && expected_time > remaining_time.mul_f64(MAX_EXPECTED_TIME_SHARE) {

@@ -83,7 +83,11 @@ impl RetentionChange {
                 }
                 restore_version(name, head, pinned_head, now_ms)?;
             }
-            Self::Purge => head.purge.record_request(head.version),
+            Self::Purge => {
+                // An upload that is not committed can hold the rows of a write that was repeated and then deleted.
+                head.close_upload_jobs();
+                head.purge.record_request(head.version);
+            }
         }
         Ok(())
     }

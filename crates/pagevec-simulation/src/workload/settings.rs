@@ -79,6 +79,8 @@ fn lower_thresholds(random: &Random, topology: &mut Topology) {
     lower_setting(random, 0.4, &mut indexer.ground_truth_scan_bytes, &[0, 500]);
     lower_setting(random, 0.3, &mut indexer.flush_check_timeout, &[Duration::ZERO]);
     lower_setting(random, 0.8, &mut indexer.min_shared_run_count, &[0, 2]);
+    lower_setting(random, 0.6, &mut limits.min_upload_bytes, &[0, 0, 1000]);
+    lower_setting(random, 0.8, &mut limits.min_bulk_write_count, &[1]);
     lower_setting(random, 0.3, &mut indexer.max_overlay_patch_bytes, &[0, 12, 12]);
     lower_setting(random, 0.6, &mut indexer.overlay_page_bytes, &[0, 100]);
     lower_setting(random, 0.4, &mut indexer.max_merged_layer_bytes, &[0, 100]);

@@ -1,0 +1,29 @@
+# Receiving nodes upload large log objects
+
+## Problem
+
+The committer fetched every write, encoded a group of up to 32 MiB on one thread, stored it in one PUT and swapped the head, all in sequence. A namespace
+committed at most 13,100 rows/s on an idle machine. Near that rate a group takes longer the more rows have waited for the previous one, so the latency grows without a bound.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Overlap the next group's encoding with the swap | Not built. One node would still receive, upload and distribute every byte |
+| Upload every write where it arrives | Not built. 350 small writes per second would fill the log's 768 entries in two seconds |
+| Upload only large writes that depend on no stored row, and only while several wait | Chosen |
+
+## What relied on the epoch
+
+The epoch of a log object was the version that commits it. An uploader cannot know that version.
+
+- **Garbage collection** keeps an unreferenced object while its epoch is in the future. An upload has the epoch of a job in the head, and is committed only while that job is open.
+  A listing keeps the objects of open jobs. One that leaves the log is deleted at once, because its request is never sent again with a later base version.
+- **A purge** must find the upload of a node that has died, since a retry can have stored the same rows. So it ends the jobs, and so does its proof, for the second listing.
+  The load continues under a new job, whose uploads all follow the request.
+- **A rollback** of the head, its copy and the marker shows in an object with a later epoch. The first draft left this to the marker, whose update may fail.
+  Now a swap with only uploads stores an empty object, beside the check of its base, so it adds no latency.
+- **Caches** identified a log by its last object. An upload can follow different predecessors in two proposals, so their keys now include the version or all ids.
+
+The committer evaluates filters and conditions without the rows of uploads, so those are the last writes of their swap.
+Query nodes fetch a new object's codes from its uploader, whose node id is in the nonce.
