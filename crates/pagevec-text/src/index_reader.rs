@@ -119,21 +119,32 @@ impl TextIndex {
         Ok(read_with_slices(slices.collect(), || self.reader.read_postings_from_terminfo(term, option))?)
     }
 
-    /// Returns a bitmap of the rows for which [`TokenQuery::matches`] is true. Bit `i % 64` of word `i / 64` is row `i`.
+    /// Returns the rows of `candidates` for which [`TokenQuery::matches`] is true. In both bitmaps, bit `i % 64` of
+    /// word `i / 64` is row `i`.
     pub fn match_rows(
         &self,
         query: &TokenQuery,
+        candidates: &[u64],
         source: &dyn PostingsSource,
     ) -> Result<Vec<u64>, IndexError> {
         let QueryTerms { mut terms, mut expansions } = self.find_terms(query)?;
         if let TokenOperator::Any { .. } = query.operator {
             expansions.append(&mut terms);
         }
-        let mut conjuncts = terms.chunks(1).chain((!expansions.is_empty()).then_some(&expansions[..]));
-        let mut words = self.unite_postings(conjuncts.next().unwrap_or_default(), source)?;
+        if terms.is_empty() && expansions.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut conjuncts =
+            Vec::from_iter(terms.chunks(1).chain((!expansions.is_empty()).then_some(&expansions[..])));
+        conjuncts.sort_by_cached_key(|terms| terms.iter().map(|term| u64::from(term.doc_freq)).sum::<u64>());
+        let mut words = candidates.to_vec();
+        words.truncate(self.row_count.div_ceil(64) as usize);
         for alternatives in conjuncts {
             let other_words = self.unite_postings(alternatives, source)?;
             words.iter_mut().zip(other_words).for_each(|(word, other_word)| *word &= other_word);
+            if words.iter().all(|&word| word == 0) {
+                return Ok(words);
+            }
         }
         if let TokenOperator::Sequence { slop } = query.operator {
             self.retain_rows(&mut words, &terms, source, |positions| query.has_sequence(positions, slop))?;

@@ -168,7 +168,7 @@ impl AttributeSelect {
     pub(crate) fn may_need_pages(&self, stage: PageStage, data: &SegmentData) -> bool {
         let mut names = self.attributes.iter();
         match stage {
-            PageStage::Filter | PageStage::Postings | PageStage::Mask => false,
+            PageStage::Filter | PageStage::Postings | PageStage::Strings | PageStage::Mask => false,
             PageStage::Columns => names.any(|name| data.find_missing_column(name).is_some()),
             PageStage::Keys => self.needs_id_pages(data) || names.any(|name| data.has_paged_dictionary(name)),
         }

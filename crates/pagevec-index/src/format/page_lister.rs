@@ -6,12 +6,14 @@ use super::{Extent, FormatError, SectionPage, SegmentData};
 use crate::Filter;
 
 /// One round of page loads. Its pages can depend on those of the earlier stages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PageStage {
-    /// The columns, dictionary pages, id pages, terms and strings that the filter tests.
+    /// The columns, dictionary pages, id pages and terms that the filter tests.
     Filter,
     /// The postings of the tokens that the operation searches for.
     Postings,
+    /// The strings of the rows that a pattern decides, given the other conditions.
+    Strings,
     /// The ids of the rows that the log may overwrite or delete.
     Mask,
     /// The columns whose values the operation returns, if a live row matches.
@@ -21,7 +23,8 @@ pub enum PageStage {
 }
 
 impl PageStage {
-    pub const ALL: [Self; 5] = [Self::Filter, Self::Postings, Self::Mask, Self::Columns, Self::Keys];
+    pub const ALL: [Self; 6] =
+        [Self::Filter, Self::Postings, Self::Strings, Self::Mask, Self::Columns, Self::Keys];
 }
 
 /// An operation on segments. Before it executes, its host adds the pages of each of [`PageStage::ALL`] in turn to
@@ -42,6 +45,7 @@ impl PageLister for Option<&Filter> {
         match (self, stage) {
             (Some(filter), PageStage::Filter) => Ok(data.segment.list_filter_pages(filter)),
             (Some(filter), PageStage::Postings) => data.list_postings_pages(filter),
+            (Some(filter), PageStage::Strings) if filter.has_pattern() => data.list_pattern_pages(filter),
             _ => Ok(Vec::new()),
         }
     }

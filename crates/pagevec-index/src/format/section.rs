@@ -114,6 +114,7 @@ pub(crate) struct PageList {
     artifact_id: u128,
     locations: PodVec<PageLocation>,
     /// For each page of sorted keys but the first, a key that is above all earlier keys and at most the page's first.
+    /// The keys of pages of strings are their row indexes.
     pub(super) separators: Option<Box<KeyArray>>,
 }
 
@@ -156,6 +157,7 @@ impl PageList {
         match (kind, &self.separators) {
             (_, Some(keys)) => keys.is_well_formed() && keys.len() + 1 == self.count_pages(),
             (SectionKind::Dictionary | SectionKind::Ids, None) => false,
+            (SectionKind::Strings, None) => self.count_pages() == 1,
             (_, None) => self.count_pages() > 0,
         }
     }

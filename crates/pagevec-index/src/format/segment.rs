@@ -189,7 +189,7 @@ impl Segment {
         self.list_large_columns(filter)
             .map(|(_, extent)| extent)
             .chain(key_pages)
-            .chain(self.list_text_pages(filter))
+            .chain(self.list_terms_pages(filter))
             .collect()
     }
 

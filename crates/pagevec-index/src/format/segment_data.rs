@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 
+use super::text_reader::deduplicate_extents;
 use super::{Extent, FormatError, IdLimit, PageList, SectionKind, SectionPage, Segment, SortedKeyPage};
-use crate::rows::{IdCondition, Key, PagedKeys, PatchedMatches, RowMask, TextCondition};
+use crate::rows::{IdCondition, Key, PagedKeys, PatchedMatches, RowMask, TextCondition, fill_low_bits};
 use crate::{AttributeColumn, Filter, ID_FIELD, ResolvedFilter};
 
 /// A segment with what one request needs besides.
@@ -37,23 +38,45 @@ impl SegmentData {
 
     /// Binds `filter` to the columns. Fails if a page that it needs is absent or malformed.
     pub fn resolve_filter<'a>(&'a self, filter: &'a Filter) -> Result<ResolvedFilter<'a>, FormatError> {
+        let mut loaded = self.evaluate_tokens(filter)?;
+        for (condition, candidates) in std::mem::take(&mut loaded.pending_patterns) {
+            loaded.evaluate_condition(condition, &candidates)?;
+        }
+        Ok(loaded.resolve_filter(filter))
+    }
+
+    /// Returns the pages of strings that `filter` needs. The pages of the earlier stages must be loaded.
+    pub(super) fn list_pattern_pages(&self, filter: &Filter) -> Result<Vec<Extent>, FormatError> {
+        let patterns = self.evaluate_tokens(filter)?.pending_patterns;
+        let extents = (patterns.iter()).flat_map(|(condition, candidates)| {
+            self.segment.list_string_pages(&condition.attribute, candidates)
+        });
+        Ok(deduplicate_extents(extents.collect()))
+    }
+
+    /// Finds the loaded pages of `filter`, and evaluates its text conditions except for the patterns.
+    fn evaluate_tokens<'a>(&'a self, filter: &'a Filter) -> Result<LoadedKeys<'a>, FormatError> {
         let segment = &*self.segment;
-        let find_column = |name: &str| self.find_column(name);
         if let Some((name, extent)) =
-            segment.list_large_columns(filter).find(|(name, _)| find_column(name).is_none())
+            segment.list_large_columns(filter).find(|(name, _)| self.find_column(name).is_none())
         {
             return Err(FormatError::new(&extent, format!("column {name:?} is not loaded")));
         }
-        let mut loaded = LoadedKeys { data: self, pages_by_field: BTreeMap::new(), text_matches: Vec::new() };
-        for condition in filter.list_text_conditions() {
-            let mut matches = self.match_text(condition)?;
-            self.match_patched_text(condition, &mut matches)?;
-            loaded.text_matches.push((condition, matches));
-        }
+        let mut loaded = LoadedKeys {
+            data: self,
+            pages_by_field: BTreeMap::new(),
+            text_matches: Vec::new(),
+            pending_patterns: Vec::new(),
+        };
         for (field, pages, page_indexes) in segment.list_key_pages(filter) {
             loaded.pages_by_field.insert(field, self.get_key_pages(field, pages, &page_indexes)?);
         }
-        Ok(filter.resolve_paged(segment.get_resident_ids(), &find_column, Some(&loaded)))
+        if filter.get_text_cost_rank().is_some() {
+            let all_rows =
+                RowMask::from_words(segment.get_row_count() as usize, |rows| fill_low_bits(rows.len()));
+            loaded.evaluate_subfilter(filter, &all_rows)?;
+        }
+        Ok(loaded)
     }
 
     /// Returns the column of the attribute `name`, if any row has it and it is loaded.
@@ -121,7 +144,59 @@ impl SegmentData {
 struct LoadedKeys<'a> {
     data: &'a SegmentData,
     pages_by_field: BTreeMap<&'a str, KeyPages<'a>>,
+    /// Each mask has only matches, and all matches that can change the filter's result.
     text_matches: Vec<(&'a TextCondition, RowMask)>,
+    /// The patterns that `text_matches` lacks, with the rows for which they can change the filter's result.
+    pending_patterns: Vec<(&'a TextCondition, RowMask)>,
+}
+
+impl<'a> LoadedKeys<'a> {
+    fn resolve_filter(&self, filter: &'a Filter) -> ResolvedFilter<'a> {
+        let data = self.data;
+        filter.resolve_paged(data.segment.get_resident_ids(), &|name| data.find_column(name), Some(self))
+    }
+
+    fn evaluate_condition(
+        &mut self,
+        condition: &'a TextCondition,
+        candidates: &RowMask,
+    ) -> Result<(), FormatError> {
+        let mut matches = self.data.match_text(condition, candidates)?;
+        self.data.match_patched_text(condition, &mut matches)?;
+        self.text_matches.push((condition, matches));
+        Ok(())
+    }
+
+    /// Evaluates the text conditions of `filter` for `candidates`, less the rows that a cheaper conjunct rejects.
+    fn evaluate_subfilter(&mut self, filter: &'a Filter, candidates: &RowMask) -> Result<(), FormatError> {
+        match filter {
+            Filter::Text(condition) if condition.is_pattern() => {
+                self.pending_patterns.push((condition, candidates.clone()))
+            }
+            Filter::Text(condition) => self.evaluate_condition(condition, candidates)?,
+            Filter::Not(child) => self.evaluate_subfilter(child, candidates)?,
+            Filter::Or(children) => {
+                children.iter().try_for_each(|child| self.evaluate_subfilter(child, candidates))?;
+            }
+            Filter::And(children) if filter.get_text_cost_rank().is_some() => {
+                let row_count = self.data.segment.get_row_count() as usize;
+                let mut candidates = candidates.clone();
+                let mut conjuncts = Vec::from_iter(children);
+                conjuncts.sort_by_cached_key(|child| child.get_text_cost_rank());
+                for (index, child) in conjuncts.into_iter().enumerate() {
+                    self.evaluate_subfilter(child, &candidates)?;
+                    if index + 1 < children.len() && !child.has_pattern() {
+                        let resolved = self.resolve_filter(child);
+                        candidates.retain_words(row_count, |rows, _| {
+                            resolved.evaluate_word(rows.start, rows.len())
+                        });
+                    }
+                }
+            }
+            Filter::And(_) | Filter::Compare { .. } | Filter::IdIn(_) => {}
+        }
+        Ok(())
+    }
 }
 
 impl PagedKeys for LoadedKeys<'_> {
@@ -135,9 +210,11 @@ impl PagedKeys for LoadedKeys<'_> {
     }
 
     fn match_text(&self, condition: &TextCondition) -> RowMask {
-        let (_, matches) = (self.text_matches.iter().find(|(other, _)| std::ptr::eq(*other, condition)))
-            .expect("the condition is part of the filter");
-        matches.clone()
+        // A rewritten filter shares a condition among several nodes, which have different candidates.
+        let entries = self.text_matches.iter().filter(|(other, _)| std::ptr::eq(*other, condition));
+        let mut union = RowMask::default();
+        entries.for_each(|(_, matches)| union.insert_all(matches));
+        union
     }
 
     fn search_dictionary(&self, attribute: &str, key: Key<'_>) -> Option<Result<u64, u64>> {

@@ -14,14 +14,14 @@ use super::section_writer::SectionWriter;
 use super::{
     Extent, FormatError, PageList, SectionDirectory, SectionKind, are_valid_offsets, get_offset_range,
 };
-use crate::rows::RowMask;
+use crate::rows::{Key, KeyArray, RowMask};
 use crate::{Attributes, TextIndexes, Value};
 
 /// The bytes of an index's body in each frame but the last.
 const POSTINGS_FRAME_BYTES: usize = 16 << 10;
 /// A body up to this size is in the page of its terms, which saves a read round.
 const MAX_INLINE_BODY_BYTES: usize = 64 << 10;
-/// A page of strings ends once it has this size.
+/// A page of strings ends with the row that brings it to this size.
 const STRING_PAGE_BYTES: usize = 512 << 10;
 
 #[derive(Serialize, Deserialize)]
@@ -142,10 +142,12 @@ impl StringsPage {
             && self.offsets.iter().all(|&offset| self.text.is_char_boundary(offset as usize))
     }
 
-    /// Adds the rows with a string that matches `pattern` to `matches`.
-    pub(super) fn match_rows(&self, pattern: &Pattern, matches: &mut RowMask) {
+    /// Adds the rows of `candidates` with a string that matches `pattern` to `matches`.
+    pub(super) fn match_rows(&self, pattern: &Pattern, candidates: &RowMask, matches: &mut RowMask) {
         for (index, &row) in self.rows.iter().enumerate() {
-            if pattern.matches([&self.text[get_offset_range(&self.offsets, index)]]) {
+            if candidates.contains_row(row as usize)
+                && pattern.matches([&self.text[get_offset_range(&self.offsets, index)]])
+            {
                 matches.insert_row(row as usize);
             }
         }
@@ -157,6 +159,8 @@ pub(super) struct TextSection {
     kind: SectionKind,
     field: String,
     frames: Vec<Vec<u8>>,
+    /// The first row of each frame of strings but the first.
+    separators: Vec<Key<'static>>,
 }
 
 /// Builds `indexes` for the `rows` of one segment.
@@ -167,11 +171,12 @@ pub(super) fn encode_text_sections<'a>(
     let mut sections = Vec::new();
     for (name, index_set) in indexes {
         let row_strings = rows.clone().map(|row| row.get(name).into_iter().flat_map(Value::list_strings));
-        let mut push_section =
-            |kind, frames| sections.push(TextSection { kind, field: name.clone(), frames });
         if index_set.has_strings {
-            push_section(SectionKind::Strings, encode_strings(row_strings.clone()));
+            sections.push(encode_strings(name, row_strings.clone()));
         }
+        let mut push_section = |kind, frames| {
+            sections.push(TextSection { kind, field: name.clone(), frames, separators: Vec::new() });
+        };
         let Some(options) = index_set.tokens else { continue };
         if row_strings.clone().flatten().next().is_none() {
             push_section(SectionKind::Terms, Vec::new());
@@ -199,21 +204,27 @@ fn encode_postings(body: &[u8]) -> Vec<Vec<u8>> {
     body.chunks(POSTINGS_FRAME_BYTES).map(encode_frame).collect()
 }
 
-fn encode_strings<'a>(row_strings: impl Iterator<Item = impl Iterator<Item = &'a str>>) -> Vec<Vec<u8>> {
+fn encode_strings<'a>(
+    name: &str,
+    row_strings: impl Iterator<Item = impl Iterator<Item = &'a str>>,
+) -> TextSection {
     let mut strings =
         row_strings.zip(0..).flat_map(|(strings, row)| strings.map(move |text| (row, text))).peekable();
     let mut frames = Vec::new();
+    let mut separators = Vec::new();
     let mut page = StringsPage::new();
     while let Some((row, text)) = strings.next() {
         page.text.push_str(text);
         page.rows.push(row);
         page.offsets.push(page.text.len() as u32);
-        if page.measure_bytes() >= STRING_PAGE_BYTES || strings.peek().is_none() {
+        let next_row = strings.peek().map(|&(next_row, _)| next_row);
+        if next_row.is_none_or(|next_row| next_row > row && page.measure_bytes() >= STRING_PAGE_BYTES) {
             frames.push(encode_page(FrameKind::Strings, &page, page.measure_bytes()));
+            separators.extend(next_row.map(|next_row| Key::Number(next_row.into())));
             page = StringsPage::new();
         }
     }
-    frames
+    TextSection { kind: SectionKind::Strings, field: name.to_owned(), frames, separators }
 }
 
 impl SectionWriter {
@@ -222,7 +233,7 @@ impl SectionWriter {
         directory: &mut SectionDirectory,
         sections: Vec<TextSection>,
     ) {
-        for TextSection { kind, field, frames } in sections {
+        for TextSection { kind, field, frames, separators } in sections {
             let residency = if frames.is_empty() {
                 Residency::Empty
             } else if kind == SectionKind::Postings {
@@ -231,7 +242,9 @@ impl SectionWriter {
                 PageList::new(&[pages.join_extents(0..pages.count_pages())]).into()
             } else {
                 let extents = frames.into_iter().flat_map(|frame| self.append_frames(vec![frame]));
-                PageList::new(&Vec::from_iter(extents)).into()
+                let mut pages = PageList::new(&Vec::from_iter(extents));
+                pages.separators = (!separators.is_empty()).then(|| KeyArray::new(&separators).into());
+                pages.into()
             };
             directory.insert_section(kind, &field, residency);
         }

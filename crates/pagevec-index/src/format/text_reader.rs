@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use pagevec_text::{PostingsSource, TextIndex};
+use rustc_hash::FxHashMap;
 
 use super::text_pages::{PostingsPage, TermsPage, TextPage};
 use super::{Extent, FormatError, PageList, SectionKind, Segment, SegmentData};
-use crate::rows::{RowMask, TextCondition, TextMatcher};
+use crate::rows::{Key, RowMask, TextCondition, TextMatcher};
 use crate::{Filter, TextIndexes};
 
 /// The inverted index of one attribute of one segment, with the postings that a request has loaded.
@@ -67,13 +68,30 @@ impl Segment {
             })
     }
 
-    /// Returns the pages of terms and of strings that `filter` needs.
-    pub(super) fn list_text_pages(&self, filter: &Filter) -> Vec<Extent> {
-        let conditions = filter.list_text_conditions().into_iter();
-        let sections = conditions.filter_map(|condition| {
-            self.sections.find_pages(condition.get_section_kind(), &condition.attribute)
-        });
+    /// Returns the pages of terms that `filter` needs.
+    pub(super) fn list_terms_pages(&self, filter: &Filter) -> Vec<Extent> {
+        let conditions =
+            filter.list_text_conditions().into_iter().filter(|condition| !condition.is_pattern());
+        let sections = conditions
+            .filter_map(|condition| self.sections.find_pages(SectionKind::Terms, &condition.attribute));
         deduplicate_extents(sections.flat_map(PageList::list_extents).collect())
+    }
+
+    /// Returns the pages with the strings that `rows` have in the attribute `name`.
+    pub(super) fn list_string_pages(&self, name: &str, rows: &RowMask) -> Vec<Extent> {
+        let Some(pages) = self.sections.find_pages(SectionKind::Strings, name) else { return Vec::new() };
+        let row_count = u64::from(self.get_row_count());
+        let separators =
+            pages.separators.iter().flat_map(|keys| (0..keys.len()).map(|index| keys.get(index)));
+        let end_rows = separators.filter_map(Key::as_number).chain([row_count]);
+        let mut first_row = 0;
+        let mut extents = Vec::new();
+        for (extent, end_row) in pages.list_extents().zip(end_rows) {
+            let end_row = end_row.min(row_count) as usize;
+            extents.extend(rows.contains_any_row(first_row..end_row).then_some(extent));
+            first_row = end_row;
+        }
+        extents
     }
 }
 
@@ -114,8 +132,12 @@ impl SegmentData {
         condition.get_matcher().map_err(|error| FormatError::new(&self.segment.page, error.to_string()))
     }
 
-    /// Returns the rows whose stored value satisfies `condition`.
-    pub(super) fn match_text(&self, condition: &TextCondition) -> Result<RowMask, FormatError> {
+    /// Returns the rows of `candidates` whose stored value satisfies `condition`.
+    pub(super) fn match_text(
+        &self,
+        condition: &TextCondition,
+        candidates: &RowMask,
+    ) -> Result<RowMask, FormatError> {
         let Segment { sections, page, .. } = &*self.segment;
         let name = &condition.attribute;
         let row_count = self.segment.get_row_count() as usize;
@@ -130,26 +152,23 @@ impl SegmentData {
             TextMatcher::Tokens(query) => {
                 if let Some(loaded) = self.open_text_index(name)? {
                     matches.insert_all(&RowMask {
-                        words: loaded.read_index(|index| index.match_rows(query, &loaded))?,
+                        words: loaded
+                            .read_index(|index| index.match_rows(query, &candidates.words, &loaded))?,
                     });
                     matches.truncate_rows(row_count);
                 }
             }
             TextMatcher::Pattern(pattern) => {
-                for extent in sections
-                    .find_pages(SectionKind::Strings, name)
-                    .into_iter()
-                    .flat_map(PageList::list_extents)
-                {
-                    let strings = self.list_text_pages().find_map(|page| match page {
-                        TextPage::Strings(page) if page.extent == extent => Some(page),
+                let loaded_pages =
+                    FxHashMap::from_iter(self.list_text_pages().filter_map(|page| match page {
+                        TextPage::Strings(page) => Some((page.extent, page)),
                         _ => None,
-                    });
-                    strings
-                        .ok_or_else(|| {
-                            FormatError::new(&extent, format!("the strings of {name:?} are not loaded"))
-                        })?
-                        .match_rows(pattern, &mut matches);
+                    }));
+                for extent in self.segment.list_string_pages(name, candidates) {
+                    let page = loaded_pages.get(&extent).ok_or_else(|| {
+                        FormatError::new(&extent, format!("the strings of {name:?} are not loaded"))
+                    })?;
+                    page.match_rows(pattern, candidates, &mut matches);
                 }
             }
         }

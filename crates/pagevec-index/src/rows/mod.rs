@@ -24,7 +24,7 @@ pub use attributes::Attributes;
 pub use batch::RowBatch;
 pub use columns::{AttributeColumn, IdColumn, ValueKey};
 pub(crate) use columns::{
-    IdHash, IdHashTables, Key, KeyArray, NumberSet, PackedIntegers, RowMask, iterate_set_bits,
+    IdHash, IdHashTables, Key, KeyArray, NumberSet, PackedIntegers, RowMask, fill_low_bits, iterate_set_bits,
     retain_set_bits,
 };
 pub use condition::{Condition, WriteConditions};

@@ -30,7 +30,7 @@ pub(super) async fn load_log_segments<B: SearchBackend>(
         data
     };
     let mut segments = Vec::from_iter(entries.iter().map(create_data));
-    for stage in [PageStage::Filter, PageStage::Postings] {
+    for stage in [PageStage::Filter, PageStage::Postings, PageStage::Strings] {
         let extents: Vec<_> =
             segments.iter().map(|data| filter.list_pages(stage, data)).collect::<Result<_, _>>()?;
         if extents.iter().all(Vec::is_empty) {

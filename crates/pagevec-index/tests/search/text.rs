@@ -132,15 +132,44 @@ fn draw_condition(random: &mut StdRng) -> (Json, Predicate) {
     }
 }
 
+type RowPredicate = Box<dyn Fn(u64, &Document) -> bool>;
+
+/// Draws a tree of up to `depth` levels, whose leaves also include a range of ids.
+fn draw_filter(random: &mut StdRng, depth: u32) -> (Json, RowPredicate) {
+    let kind = random.random_range(0..if depth == 0 { 4 } else { 9 });
+    if kind == 0 {
+        let min_id = random.random_range(..ROW_COUNT);
+        return (json!(["id", "Gte", min_id]), Box::new(move |id, _| id >= min_id));
+    }
+    if kind < 4 {
+        let (json, predicate) = draw_condition(random);
+        return (json, Box::new(move |_, document| predicate(document)));
+    }
+    let (left_json, left) = draw_filter(random, depth - 1);
+    let (right_json, right) = draw_filter(random, depth - 1);
+    match kind {
+        4 => (json!(["Not", left_json]), Box::new(move |id, document| !left(id, document))),
+        5 => (
+            json!(["Or", [left_json, right_json]]),
+            Box::new(move |id, document| left(id, document) || right(id, document)),
+        ),
+        _ => (
+            json!(["And", [left_json, right_json]]),
+            Box::new(move |id, document| left(id, document) && right(id, document)),
+        ),
+    }
+}
+
 #[test]
 fn indexes_return_exactly_the_rows_of_the_model() {
     let random = &mut StdRng::seed_from_u64(1);
     let Corpus { schema, documents, index } = Corpus::generate(random);
     let mut selective_count = 0;
-    for _ in 0..120 {
-        let (json, predicate) = draw_condition(random);
+    for depth in [0; 160].into_iter().chain([3; 120]) {
+        let (json, predicate) = draw_filter(random, depth);
         let filter = Some(conform_filter(&schema, &json).unwrap());
-        let expected_ids = Vec::from_iter((0..ROW_COUNT).filter(|&id| predicate(&documents[id as usize])));
+        let expected_ids =
+            Vec::from_iter((0..ROW_COUNT).filter(|&id| predicate(id, &documents[id as usize])));
         selective_count += usize::from((1..1000).contains(&expected_ids.len()));
 
         let reply = index.select(&SelectQuery { filter: filter.clone(), mode: SelectMode::Count }).unwrap();
@@ -173,6 +202,42 @@ fn token_filter_reads_the_terms_and_one_short_range_per_token() {
     let [read_count, read_bytes] = measure_reads("lien1 договор2 عقد3");
     assert!((segment_count + 1..=4 * segment_count).contains(&read_count), "{read_count}");
     assert!(read_bytes - terms_bytes <= (read_count - segment_count) * (33 << 10), "{read_bytes}");
+}
+
+#[test]
+fn pattern_reads_only_the_strings_of_the_rows_that_the_other_conditions_match() {
+    const PAGE_COUNT: u64 = 8;
+    let schema = create_indexed_schema(json!(true));
+    let mut rows = RowBatch::new(DIMENSION);
+    // Two rows fill a page.
+    for id in 0..2 * PAGE_COUNT {
+        let strings = [format!("row{id}"), "-".repeat(300 << 10), format!("#{id}")].map(Value::Text);
+        rows.push(
+            id.into(),
+            &[id as f32; DIMENSION],
+            Attributes::from_iter([("text", Value::Array(strings.into()))]),
+        );
+    }
+    let mut index = MemoryIndex::new(Metric::EuclideanSquared, DIMENSION);
+    index
+        .add_run(&rows, &[], &RunOptions { text_indexes: schema.list_text_indexes(), ..Default::default() })
+        .unwrap();
+    let count_rows_and_reads = |filter: Filter| {
+        let reply = index.select(&SelectQuery { filter: Some(filter), mode: SelectMode::Count }).unwrap();
+        [reply.count, index.traffic.page_read_count.swap(0, Ordering::Relaxed)]
+    };
+    let parse_filter = |json| conform_filter(&schema, &json).unwrap();
+    let pattern = parse_filter(json!(["text", "Regex", "^#"]));
+    let restrict_pattern = |json| Filter::And(vec![pattern.clone(), parse_filter(json)]);
+    assert_eq!(count_rows_and_reads(pattern.clone()), [2 * PAGE_COUNT, PAGE_COUNT]);
+    for id in 0..2 * PAGE_COUNT {
+        assert_eq!(count_rows_and_reads(restrict_pattern(json!(["id", "Eq", id]))), [1, 1]);
+    }
+    // The other read is that of the terms.
+    assert_eq!(count_rows_and_reads(restrict_pattern(json!(["text", "ContainsAnyToken", "row5"]))), [1, 2]);
+    // Both branches share one condition, as in a filter that is rewritten for patches.
+    let branches = [3, 12].map(|id| restrict_pattern(json!(["id", "Eq", id])));
+    assert_eq!(count_rows_and_reads(Filter::Or(branches.into())), [2, 2]);
 }
 
 /// Evaluates `condition` on one row with `strings`, both directly and through an index, and returns the common result.

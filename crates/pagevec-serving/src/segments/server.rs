@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Extent, Filter, PageStage, ScanQuery, SectionPage, Segment, SegmentData};
+use pagevec_index::{Extent, Filter, PageStage, ScanQuery, Segment, SegmentData};
 use pagevec_storage::{Environment, Priority, Retention};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::Instant;
@@ -52,7 +52,6 @@ struct LoadScope {
     priority: Priority,
     /// `None` for a search, which must not wait. A holder cannot wait again, so the first load sets the size.
     page_memory: Option<OnceCell<MemoryReservation>>,
-    item_count: usize,
 }
 
 /// An item, with its segment if that is resident.
@@ -166,8 +165,7 @@ impl SegmentServer {
                 reply.cost.queue_delay = reply.cost.queue_delay.max(cost.queue_delay);
             }
         } else if !accepted.is_empty() {
-            let scope =
-                LoadScope { priority: Priority::Query, page_memory: None, item_count: accepted.len() };
+            let scope = LoadScope { priority: Priority::Query, page_memory: None };
             let inputs = self.load_inputs(&context, accepted, &scope).await?;
             let is_heavy = context.operation.is_heavy();
             let is_short = !is_heavy
@@ -239,11 +237,7 @@ impl SegmentServer {
                 let segment = self.loader.cache.get(&context.namespace.get_segment_key(item.page));
                 (item, segment)
             };
-            let scope = LoadScope {
-                priority: Priority::Warming,
-                page_memory: Some(OnceCell::new()),
-                item_count: batch.len(),
-            };
+            let scope = LoadScope { priority: Priority::Warming, page_memory: Some(OnceCell::new()) };
             let inputs = self.load_inputs(context, batch.into_iter().map(look_up).collect(), &scope).await?;
             let load_end_time = Instant::now();
             let _execution = permit.execution_lock.lock().await;
@@ -287,9 +281,13 @@ impl SegmentServer {
         inputs: &mut [Input<O>],
         scope: &LoadScope,
     ) -> Result<()> {
+        let has_pattern = operation.get_filter().is_some_and(Filter::has_pattern);
         let mut loads = Vec::new();
+        let mut load_bytes = 0;
         for (_, data) in inputs {
-            let extents = if operation.has_costly_page_list(stage, data) {
+            let extents = if operation.has_costly_page_list(stage, data)
+                || (has_pattern && stage == PageStage::Strings)
+            {
                 let operation = operation.clone();
                 let data = data.clone();
                 self.environment.compute(move || operation.list_pages(stage, &data)).await?
@@ -301,34 +299,27 @@ impl SegmentServer {
             if let Some(pages) = extents.iter().map(find_cached).collect::<Option<Vec<_>>>() {
                 data.pages.extend(pages);
             } else {
-                let load = self.load_pages(namespace, extents, scope);
+                load_bytes += extents.iter().map(|extent| extent.length as usize).sum::<usize>();
+                let load = self.loader.load_pages(namespace, extents);
                 loads.push(async move { load.await.map(|pages| data.pages.extend(pages)) });
             }
         }
         if !loads.is_empty() {
+            // The pages stay in memory until the items are executed, even if the cache evicts them. The strings of a
+            // pattern are much larger than the pages before them, so they set the size of the reservation.
+            if let Some(memory) =
+                scope.page_memory.as_ref().filter(|_| !has_pattern || stage >= PageStage::Strings)
+            {
+                memory
+                    .get_or_init(|| self.loader.memory_pool.wait_for_bytes(MemoryClass::Scan, load_bytes))
+                    .await;
+            }
             let has_columns = matches!(stage, PageStage::Filter | PageStage::Columns);
             self.environment.count_event_if(has_columns, "column outside its segment");
             self.environment.count_event_if(!has_columns, "ids outside their segment");
             try_join_all(loads).await?;
         }
         Ok(())
-    }
-
-    /// Loads the pages of one item of `scope`. They stay in memory until it is executed, even if the cache evicts them.
-    async fn load_pages(
-        &self,
-        namespace: &NamespaceKey,
-        extents: Vec<Extent>,
-        scope: &LoadScope,
-    ) -> Result<Vec<Arc<SectionPage>>> {
-        let item_bytes = extents.iter().map(|extent| extent.length as usize).sum::<usize>();
-        if let Some(memory) = scope.page_memory.as_ref().filter(|_| item_bytes > 0) {
-            let pool = &self.loader.memory_pool;
-            memory
-                .get_or_init(|| pool.wait_for_bytes(MemoryClass::Scan, item_bytes * scope.item_count))
-                .await;
-        }
-        self.loader.load_pages(namespace, extents).await
     }
 
     /// The common case, without the cost of one future per segment.

@@ -116,6 +116,27 @@ fn text_delete_waits_for_an_import_that_was_committed_without_the_index() {
 }
 
 #[test]
+fn text_delete_applies_to_a_committed_import_that_introduces_its_attribute() {
+    run_scenario(Topology::default(), async |simulation| {
+        set_label_mode(LabelMode::Indexed);
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        let job_id = simulation.begin_import(0, NAME, SHAPE).await.unwrap();
+        let rows = simulation.generate_upserts(SHAPE, 0..36).upserts;
+        simulation.put_import_part(1, NAME, (job_id, 0), SHAPE, &rows).await.unwrap();
+        simulation.commit_import(2, NAME, job_id, 1).await.unwrap();
+        for group in [0, 2] {
+            let delete = Write { deleted_group: Some(group), ..Write::default() };
+            simulation.write(0, NAME, SHAPE, delete).await.unwrap();
+        }
+        assert!(simulation.get_head(NAME).schema.unwrap().list_backfilled_indexes().is_empty());
+        restart_indexers(&simulation).await;
+        simulation.wait_until_settled(NAME).await;
+        assert_eq!(simulation.count_rows(0, NAME, Some(2)).await.unwrap(), 0);
+        read_all_groups(&simulation).await.unwrap();
+    });
+}
+
+#[test]
 fn patch_rewrites_the_row_and_a_purge_erases_its_earlier_text() {
     run_scenario(Topology::default(), async |simulation| {
         set_label_mode(LabelMode::Indexed);

@@ -33,7 +33,7 @@ pub(crate) use set::NumberSet;
 pub use value_key::ValueKey;
 
 /// A mask of the lowest `count` bits, for `count` from 1 to 64.
-pub(super) fn fill_low_bits(count: usize) -> u64 {
+pub(crate) fn fill_low_bits(count: usize) -> u64 {
     u64::MAX >> (64 - count)
 }
 

@@ -26,7 +26,8 @@ pub trait PagedKeys {
     /// Evaluates `condition`, which compares `attribute`. Returns `None` if no overlay changes that attribute.
     fn match_patched_rows(&self, attribute: &str, condition: &Filter) -> Option<PatchedMatches>;
 
-    /// Returns the rows that satisfy `condition`, with their overlay applied.
+    /// Returns the rows that satisfy `condition`, with their overlay applied. It may omit those for which another
+    /// condition decides the filter.
     fn match_text(&self, condition: &TextCondition) -> RowMask;
 
     /// Returns the index of `key` in the dictionary of `attribute`, or as the error the number of smaller keys.

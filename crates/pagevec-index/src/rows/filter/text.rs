@@ -198,7 +198,17 @@ impl Filter {
         }
     }
 
-    /// Returns whether the evaluation loads all strings of an attribute.
+    /// Returns a key that sorts filters by the cost per row of their costliest text condition.
+    pub(crate) fn get_text_cost_rank(&self) -> Option<u8> {
+        let get_rank = |condition: &TextCondition| match condition.operator {
+            TextOperator::Pattern(_) => 2,
+            TextOperator::Tokens(TokenOperator::Sequence { .. }) => 1,
+            _ => 0,
+        };
+        self.list_text_conditions().into_iter().map(get_rank).max()
+    }
+
+    /// Returns whether the evaluation loads strings.
     pub fn has_pattern(&self) -> bool {
         self.list_text_conditions().into_iter().any(TextCondition::is_pattern)
     }

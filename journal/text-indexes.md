@@ -1,0 +1,46 @@
+# Text indexes
+
+Discovery needs every literal match. On real legal text, vector search had none in its top 10 for 42 of 100 names and 54 of 100 phrases.
+
+## Where the index lives
+
+| Option | For | Against |
+|---|---|---|
+| **One index per segment, whose document numbers are row positions** | Deletes, filters, snapshots, purges and placement apply unchanged. A text filter is one more bitmap | A query reads every segment that its other conditions admit: 9,900 ranges for three terms in 4 billion rows (calculated) |
+| Independent indexes, sorted by matter | 120 ranges, but the same bytes | Their own deletes, compaction, purge and mapping to rows |
+| Postings resident on the owners | No read | 1,340 GB per replica with positions, where 220 GB are free (calculated) |
+
+Postings are pages that owners load on demand and can evict. At 198 words per row, tantivy takes 6 bytes per row for the dictionary, 146 for postings and 200 for
+positions, and 32 µs to build them.
+
+The whole dictionary of a segment is one page, so a cold filter takes two rounds: terms, then postings. A body under 64 KiB is in the page of the terms, so a small log
+object takes one. tantivy passes no context to a read, so a query lends its loaded ranges to its thread, and all queries share one open index.
+
+## What is not left to a library
+
+- **Proximity.** tantivy's scored phrases with a slop of 5 missed 339 of 61,290 matches. A short function tests the positions instead, for indexed rows and for patched values alike.
+- **Globs.** `globset` matches bytes, so `m?ller` would miss `müller`. Globs are translated to regular expressions.
+- **Omitted words.** Dropping a word of an operand that exceeds `max_token_length` would widen a delete. Such an operand gets 400.
+
+## Indexing an existing attribute
+
+A segment without a section can mean "no value" or "written earlier". The schema's `backfilled` tells them apart, so a new attribute rewrites nothing. A filter is refused
+until every run and log object has a backfilled index, because a partial answer would look complete.
+
+The simulation found a mistake there. A committed import reserves the types of its attributes, so a write that declared one of them seemed to index an existing
+attribute, and its own delete filter was refused. A reserved attribute now counts as new.
+
+## Text in every copy of a record
+
+50,000 real vectors of 768 dimensions, with 1,200 bytes of text each, and 300 searches for the top 10 that return the text. All took one round.
+
+| Records | Reads per search | kB per search |
+|---|---|---|
+| Three extra copies, with text (today) | 2.72 | 967 |
+| Three extra copies, without text | 2.53 | 850 |
+| One copy, with text | 4.30 | 761 |
+
+With the text stored once, a search that returns only ids would read 12% fewer bytes, and a row would take 16.6 kB in the bucket instead of 21.4 (calculated). A search that
+returns the text does not know its top 10 before it has read the vectors. To keep its single round, it would have to read the text of every candidate from the one copy: the
+third row, or 58% more requests, which cost more than bytes. So the text stays in the copies. The expectation of 40% more bytes per search was wrong: the read planner
+answers larger records with shorter ranges. Text that is much longer than its vector was not measured.
