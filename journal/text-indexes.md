@@ -44,3 +44,34 @@ With the text stored once, a search that returns only ids would read 12% fewer b
 returns the text does not know its top 10 before it has read the vectors. To keep its single round, it would have to read the text of every candidate from the one copy: the
 third row, or 58% more requests, which cost more than bytes. So the text stays in the copies. The expectation of 40% more bytes per search was wrong: the read planner
 answers larger records with shorter ranges. Text that is much longer than its vector was not measured.
+
+## Cost of the filters
+
+`tools/time_text_filters.py --rows 200000 --repeats 9`, with nine random lines of real text per row and no record copies. It ran **once**, on a machine with six times as many
+runnable threads as cores, so the table has only the CPU milliseconds of all query nodes. On 1,000 rows, every case took 4 to 16.
+
+| Filter | First count | Repeated count | Search |
+|---|---|---|---|
+| None | 7 | 7 | 13 |
+| All of 3 terms | 33 | 9 | 44 |
+| Any of 3 terms | 21 | 14 | 28 |
+| Prefix of 2 letters | 29 | 22 | 42 |
+| Phrase of 3 words | 49 | 16 | 24 |
+| `of the` | 64 | 60 | 78 |
+| `of the` in 0.1% | 10 | 9 | 23 |
+| Regex | 60 | 60 | 109 |
+| Regex in 0.1% | 12 | 11 | 9 |
+| Regex and its term | 25 | 25 | 35 |
+| `IGlob` of `*term*`, with anchors | 595 | 650 | 1,119 |
+
+- **Candidates.** Each text condition was first evaluated on the whole segment, so a restricted one did the work of the unrestricted row above it. Now the conjuncts run from the
+  cheapest on, positions are decoded only for the remaining rows, and only their pages of strings are read. The earlier code was not timed.
+- **Anchors.** The glob was the worst case: `\A.*term.*\z` makes the engine visit each byte. Without the anchors, it searches for the literal. One thread then scans 67 MB
+  in 20 to 28 ms instead of 167 to 176, in six alternating runs outside the cluster.
+
+## Gaps
+
+- A search evaluates its text conditions again in each round of its traversal, and on whole segments even if most rows match.
+- A pattern holds all the pages that it needs of one segment at once. Scanning them in groups would bound its memory.
+- Postings are read even for a segment in which the other conditions match nothing.
+- The memory of an index build with text was not measured.

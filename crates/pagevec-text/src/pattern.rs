@@ -59,7 +59,7 @@ fn append_literal(character: char, expression: &mut String) {
 /// Accepts the syntax of the `globset` crate. That crate matches bytes, so its `?`, its classes and its case folding
 /// are wrong outside ASCII.
 fn translate_glob(glob: &str) -> Result<String, InvalidText> {
-    let mut expression = String::from(r"(?s)\A");
+    let mut expression = String::new();
     let mut characters = glob.chars();
     let mut brace_depth = 0;
     let mut is_component_start = true;
@@ -94,7 +94,11 @@ fn translate_glob(glob: &str) -> Result<String, InvalidText> {
     if brace_depth > 0 {
         return Err(describe_invalid_glob("a '{' has no '}'"));
     }
-    Ok(expression + r"\z")
+    // An outer `*` is the absence of an anchor, which lets the engine search for literals instead of matching each byte.
+    let start_anchor = if expression.starts_with(".*") { "" } else { r"\A" };
+    let end_anchor = if expression.ends_with(".*") { "" } else { r"\z" };
+    let inner_expression = expression.trim_start_matches(".*").trim_end_matches(".*");
+    Ok(format!("(?s){start_anchor}{inner_expression}{end_anchor}"))
 }
 
 /// Translates the class whose `[` precedes `glob`, and returns the text after its `]`.
