@@ -1105,7 +1105,7 @@ components:
               unindexed_rows: {type: integer}
               unindexed_bytes: {type: integer}
               run_count: {type: integer}
-              unconverted_rows: {type: integer, description: Rows that are yet to be converted from an older format}
+              unconverted_rows: {type: integer, description: Rows that are yet to be converted from an older format or for a new partition key}
               code_bits: {type: [number, "null"], description: Mean bits per dimension of the codes in memory}
               is_settled: {type: boolean}
               recall: {type: [number, "null"]}

@@ -7,7 +7,7 @@ use futures::future::Either;
 use pagevec_catalog::{Layout, Pin};
 use pagevec_cluster::{Cluster, Member};
 use pagevec_error::Result;
-use pagevec_index::{CodeWidth, LogView};
+use pagevec_index::{CodeWidth, LogView, Schema};
 use pagevec_storage::Store;
 
 use crate::election::Election;
@@ -64,6 +64,7 @@ impl MetadataService {
         let (head, runs) = (&head, &manifest.runs);
         let unindexed_bytes = head.log.iter().map(|entry| entry.length).sum();
         let patched_count = log.get_patches().list_ids().filter(|id| !log.masks(id)).count() as u64;
+        let has_partition_key = head.schema.as_ref().and_then(Schema::get_partition_key).is_some();
         let list_job_ids = |has_kind: fn(&JobKind) -> bool| {
             head.jobs.iter().filter(|job| has_kind(&job.kind)).map(|job| job.id).collect()
         };
@@ -83,7 +84,7 @@ impl MetadataService {
             run_count: runs.len(),
             unconverted_row_count: runs
                 .iter()
-                .filter(|run| run.info.has_older_format())
+                .filter(|run| run.info.has_older_format() || (has_partition_key && run.is_unconverted()))
                 .map(|run| run.get_live_count())
                 .sum(),
             code_bits: compute_code_bits(runs),

@@ -251,7 +251,7 @@ pub struct NamespaceDescription {
     pub unindexed_bytes: u64,
     /// Number of runs.
     pub run_count: usize,
-    /// Live rows in runs that are yet to be converted from an older format.
+    /// Live rows in runs that are yet to be converted from an older format, or for a new partition key.
     pub unconverted_row_count: u64,
     /// Bits per dimension of the codes in memory, as a mean over the indexed rows. `None` without any.
     pub code_bits: Option<f64>,

@@ -9,8 +9,20 @@ use crate::{Simulation, Write};
 impl Simulation {
     /// Opens an import through node `index`, and returns its job id.
     pub async fn begin_import(&self, index: usize, name: &'static str, shape: Shape) -> Result<u64> {
+        self.begin_keyed_import(index, name, shape, false).await
+    }
+
+    /// Like [`Self::begin_import`]. With `declares_partition_key`, the import makes `group` the partition key.
+    pub async fn begin_keyed_import(
+        &self,
+        index: usize,
+        name: &'static str,
+        shape: Shape,
+        declares_partition_key: bool,
+    ) -> Result<u64> {
         self.call_node(index, async move |node| {
-            node.begin_import(&Scope::anonymous(name), shape.declare_schema(), None).await
+            node.begin_import(&Scope::anonymous(name), shape.declare_schema(declares_partition_key), None)
+                .await
         })
         .await
     }

@@ -11,6 +11,7 @@ mod import_receipts;
 mod objects;
 mod retention;
 mod stored_index;
+mod stored_layouts;
 mod stored_overlay;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -107,6 +108,8 @@ pub struct NamespaceModel {
     pub pending_deletion_count: i64,
     /// Whether the operator has started a recovery of the head.
     pub has_recovery_request: bool,
+    /// The indexed rows of `head` that the partitioned layout lacks.
+    pub unconverted_row_count: u64,
 }
 
 impl NamespaceModel {
@@ -370,10 +373,14 @@ impl Model {
             },
         );
         let previous_head = std::mem::replace(&mut namespace.head, head);
+        if namespace.head.index.is_none() {
+            namespace.unconverted_row_count = 0;
+        }
         if let Some(index) = namespace.head.index.filter(|index| Some(*index) != previous_head.index) {
             let (manifest, table) =
                 (read_manifest(objects, name, index.manifest_id), namespace.get_version(version).table);
             let logged_ids = namespace.list_logged_ids();
+            namespace.unconverted_row_count = manifest.count_unconverted_rows();
             for event in check_stored_index(
                 objects,
                 name,

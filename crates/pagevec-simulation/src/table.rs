@@ -23,10 +23,13 @@ pub struct Shape {
 }
 
 impl Shape {
-    pub(crate) fn declare_schema(self) -> SchemaUpdate {
+    pub(crate) fn declare_schema(self, is_partition_key: bool) -> SchemaUpdate {
         let (metric, dimension) = (Some(self.metric), Some(self.dimension));
         let attribute_type = AttributeType { scalar: ScalarType::Int, is_array: false };
-        let mut attributes = BTreeMap::from([("group".to_owned(), AttributeSchema::from(attribute_type))]);
+        let mut attributes = BTreeMap::from([(
+            "group".to_owned(),
+            AttributeSchema { is_partition_key, ..attribute_type.into() },
+        )]);
         attributes.extend(declare_label());
         SchemaUpdate { metric, dimension, id_type: Some(IdType::Integer), attributes }
     }

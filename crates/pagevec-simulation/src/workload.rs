@@ -1,6 +1,7 @@
 //! The random workload of one seed: clients under faults, then recovery, then idleness.
 
 mod filter_bursts;
+mod partition_key;
 mod purges;
 mod repetitions;
 mod settings;
@@ -46,6 +47,8 @@ const HEAD_DAMAGE_SEED_PERIOD: u64 = 3;
 const TAGGING_SEED_PERIOD: u64 = 7;
 /// One seed in this many has a client with `eventual` consistency.
 const EVENTUAL_SEED_PERIOD: u64 = 5;
+/// Four seeds in this many declare a partition key. The period is coprime to the others.
+const PARTITION_KEY_SEED_PERIOD: u64 = 13;
 
 /// Runs the workload of `seed`, and returns the first violation if there is one.
 pub fn run_seed(seed: u64) -> Result<Report, String> {
@@ -112,6 +115,9 @@ pub fn run_seed_with_labels(seed: u64, label_mode: LabelMode) -> Result<Report, 
         }
         if seed % EVENTUAL_SEED_PERIOD == 3 {
             tasks.spawn(simulation.clone().run_eventual_client(end));
+        }
+        if seed % PARTITION_KEY_SEED_PERIOD < 4 {
+            tasks.spawn(simulation.clone().run_partition_key_client(end, max_id));
         }
         tasks.join_all().await;
         let delayed_attempts = std::mem::take(&mut *simulation.delayed_attempts.lock());
@@ -310,6 +316,7 @@ impl Simulation {
             let start = Instant::now();
             self.wait_until_settled(name).await;
             tracing::info!(name, delay_ms = start.elapsed().as_millis(), "settled after the drain");
+            self.assert_converted(name);
             if self.get_head(name).schema.is_some() {
                 self.assert_readable(name).await;
             }

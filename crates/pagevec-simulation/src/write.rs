@@ -87,6 +87,8 @@ pub struct Write {
     pub delete_condition: Option<Condition>,
     /// Whether the write must fail instead of creating the namespace.
     pub requires_existing_namespace: bool,
+    /// Whether the write makes `group` the partition key.
+    pub declares_partition_key: bool,
 }
 
 /// The ids that each part of a write has changed.
@@ -138,7 +140,7 @@ impl Write {
             filter_patch: self.patched_group.and_then(create_filter_patch),
             conditions: WriteConditions { upsert, patch, delete },
             requires_existing_namespace: self.requires_existing_namespace,
-            schema: shape.declare_schema(),
+            schema: shape.declare_schema(self.declares_partition_key),
             ..WriteRequest::default()
         }
     }

@@ -3,6 +3,7 @@ use std::ops::Range;
 
 use pagevec_vector::ExactScorer;
 use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::adjacency::{count_labels, list_indexes};
@@ -49,6 +50,13 @@ fn has_distinct_values(values: &[u32]) -> bool {
 fn build_checked_layout(rows: &[f32], dimension: usize, metric: Metric, options: &LayoutOptions) -> Layout {
     let layout = build_layout(rows, dimension, metric, options);
     let row_count = rows.len() / dimension;
+    check_layout(&layout, row_count, options);
+    assert_eq!(count_reachable_rows(&layout.edges), row_count);
+    assert_eq!(count_reachable_rows(&layout.edges.invert(row_count)), row_count);
+    layout
+}
+
+fn check_layout(layout: &Layout, row_count: usize, options: &LayoutOptions) {
     let mut sorted_order = layout.order.clone();
     sorted_order.sort_unstable();
     assert_eq!(sorted_order, list_indexes(row_count));
@@ -69,8 +77,6 @@ fn build_checked_layout(rows: &[f32], dimension: usize, metric: Metric, options:
             edges.len() <= options.degree + 2 && has_distinct_values(edges) && !edges.contains(&position)
         );
     }
-    assert_eq!(count_reachable_rows(&layout.edges), row_count);
-    assert_eq!(count_reachable_rows(&layout.edges.invert(row_count)), row_count);
 
     let record_counts = count_labels(&layout.records, row_count);
     assert!(record_counts.iter().all(|count| (1..=MAX_RECORDS_PER_ROW).contains(count)));
@@ -78,7 +84,47 @@ fn build_checked_layout(rows: &[f32], dimension: usize, metric: Metric, options:
     for range in layout.record_block_offsets.windows(2) {
         assert!(has_distinct_values(&layout.records[range[0] as usize..range[1] as usize]));
     }
-    layout
+}
+
+#[test]
+fn each_key_has_the_layout_of_its_own_rows() {
+    let row_counts = [3_000, 5, 9, 40, 100, 700, 1, 600, 2_500];
+    let mut key_hashes =
+        Vec::from_iter((0..).zip(row_counts).flat_map(|(key, count)| std::iter::repeat_n(key, count)));
+    key_hashes.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(1));
+    let rows = generate_rows(key_hashes.len(), 16, 2);
+    let options = &create_options();
+    let layout = build_keyed_layout(&rows, 16, Metric::Cosine, &key_hashes, options);
+    check_layout(&layout, key_hashes.len(), options);
+    let get_key = |position: u32| key_hashes[layout.order[position as usize] as usize];
+    assert!((0..key_hashes.len() as u32).map(get_key).is_sorted());
+
+    let list_shared_keys = |offsets: Vec<u32>, get_key: &dyn Fn(u32) -> u64| {
+        let key_sets = offsets.windows(2).map(|range| BTreeSet::from_iter((range[0]..range[1]).map(get_key)));
+        Vec::from_iter(key_sets.filter(|keys| keys.len() > 1).map(Vec::from_iter))
+    };
+    let get_group_start = |&group: &u32| layout.block_offsets[layout.group_offsets[group as usize] as usize];
+    let group_starts = list_indexes(layout.group_offsets.len()).iter().map(get_group_start).collect();
+    let segment_starts = layout.segment_offsets.iter().map(get_group_start).collect();
+    let get_record_key = |record: u32| get_key(layout.records[record as usize]);
+    assert_eq!(list_shared_keys(layout.block_offsets.clone(), &get_key), [[1, 2]]);
+    assert_eq!(list_shared_keys(layout.record_block_offsets.clone(), &get_record_key), [[1, 2]]);
+    assert_eq!(list_shared_keys(group_starts, &get_key), [[1, 2, 3, 4]]);
+    assert_eq!(list_shared_keys(segment_starts, &get_key), [[1, 2, 3, 4, 5, 6, 7]]);
+    for (edges, position) in layout.edges.iter().zip(0..).filter(|&(_, position)| get_key(position) > 2) {
+        assert!(edges.iter().all(|&neighbor| get_key(neighbor) == get_key(position)));
+    }
+}
+
+#[test]
+fn distinct_keys_fill_their_blocks_and_groups() {
+    let key_hashes = Vec::from_iter(0..4_096);
+    let layout =
+        build_keyed_layout(&generate_rows(4_096, 16, 2), 16, Metric::Cosine, &key_hashes, &create_options());
+    check_layout(&layout, 4_096, &create_options());
+    let counts = [&layout.block_offsets, &layout.group_offsets, &layout.segment_offsets]
+        .map(|offsets| offsets.len() - 1);
+    assert_eq!(counts, [64, 8, 2]);
 }
 
 #[test]

@@ -21,9 +21,9 @@ use super::{
     Addresses, Extent, PageList, RecordSpace, RunTop, SectionDirectory, SectionKind, SegmentInfo,
     get_offset_range,
 };
-use crate::build::{Layout, LayoutOptions, build_layout};
+use crate::build::{Layout, LayoutOptions, build_keyed_layout, build_layout};
 use crate::summary::build_summary;
-use crate::{RowBatch, TextIndexes};
+use crate::{RowBatch, TextIndexes, hash_partition_key};
 
 /// A small `buffer_bytes` lowers the size of a part to no less than this.
 const MIN_PART_BYTES: usize = 1 << 20;
@@ -42,6 +42,9 @@ pub struct RunOptions {
     /// Must have the dimension of the rows. Without it, all dimensions get equal bits.
     pub basis: Option<Arc<Basis>>,
     pub layout: LayoutOptions,
+    /// The attribute whose values get a layout each. See [`build_keyed_layout`].
+    #[serde(default)]
+    pub partition_key: Option<String>,
     /// Memory for the parts that are being encoded or wait in `emit`. Below 128 MiB, parts are smaller.
     pub buffer_bytes: usize,
     /// Upper bound on the size of a part, unless a single page or record is larger.
@@ -62,6 +65,7 @@ impl Default for RunOptions {
             code_bits: 2,
             basis: None,
             layout: LayoutOptions::default(),
+            partition_key: None,
             buffer_bytes: 1 << 30,
             max_part_bytes: 32 << 20,
             max_inline_column_bytes: usize::MAX,
@@ -176,7 +180,14 @@ pub async fn stream_run<F: Future<Output = ()>>(
     options: &RunOptions,
     emit: &impl Fn(RunParts) -> F,
 ) -> RunInfo {
-    let layout = &build_layout(&rows.vectors, rows.dimension, metric, &options.layout);
+    let layout = &match &options.partition_key {
+        None => build_layout(&rows.vectors, rows.dimension, metric, &options.layout),
+        Some(name) => {
+            let key_hashes =
+                Vec::from_iter(rows.attributes.iter().map(|row| hash_partition_key(row.get(name))));
+            build_keyed_layout(&rows.vectors, rows.dimension, metric, &key_hashes, &options.layout)
+        }
+    };
     let part_bytes = options.get_part_bytes();
     let writer = RunWriter::new(id, rows, layout, part_bytes);
     let last_part = writer.parts.len() - 1;

@@ -1,5 +1,6 @@
 //! How large a run may be, given the memory of the indexers and of the query nodes.
 
+use pagevec_catalog::Layout;
 use pagevec_cluster::{Member, Role};
 use pagevec_serving::MEMORY_FILL_RATIO;
 use pagevec_serving::state::Manifest;
@@ -13,11 +14,11 @@ use crate::config::IndexerConfig;
 pub const CHILD_LOAD: f64 = 0.6;
 /// Fewer children make the tree deep, and a large fraction of the rows then waits in inner regions.
 const MIN_CHILD_COUNT: u16 = 4;
+/// A namespace with a partition key keeps its rows in the root until they fill one part in this many of a run.
+const PARTITIONED_RUN_DIVISOR: u64 = 256;
 /// However full the query nodes are, a run may take this share of their memory, or this many rows.
 const MIN_FLEET_SHARE: f64 = 1.0 / 16.0;
 const MIN_FLEET_ROW_COUNT: u64 = 16_384;
-/// A batch of compactions has no checkpoints, so this bounds the work that a lost leader wastes.
-const MAX_BATCH_ROW_COUNT: u64 = 4_000_000;
 /// Memory of a row on its owner beside the code: scalars, id, locations and its share of the block layer.
 const ROW_OVERHEAD_BYTES: usize = 56;
 /// Fewer segments mean fewer codes and calls per query. A fleet that is too full for a second replica needs finer
@@ -47,6 +48,11 @@ impl Capacity {
     /// Returns the bytes of rows that one step can partition.
     pub fn get_partition_bytes(&self) -> u64 {
         self.build_bytes / 3
+    }
+
+    /// Returns the size from which a namespace with a partition key gets its second layout.
+    pub fn get_min_partitioned_row_count(&self) -> u64 {
+        self.row_count.div_ceil(PARTITIONED_RUN_DIVISOR)
     }
 
     pub fn fits(&self, size: Size) -> bool {
@@ -85,9 +91,11 @@ pub fn compute_capacity(
     let query_nodes: Vec<_> = list_members(Role::Query).collect();
     let fleet_bytes = query_nodes.iter().map(|member| member.memory_bytes).sum::<u64>() as f64;
     let row_bytes = estimate_row_bytes(config, dimension);
-    let run_bytes =
-        manifest.runs.iter().map(|run| run.info.memory_bytes + run.overlay.count_stored_bytes()).sum::<u64>()
-            as f64;
+    // Partitioned runs are in memory only while they have traffic.
+    let run_bytes = Layout::Global
+        .filter_runs(&manifest.runs)
+        .map(|run| run.info.memory_bytes + run.overlay.count_stored_bytes())
+        .sum::<u64>() as f64;
     let spare_bytes = fleet_bytes * MEMORY_FILL_RATIO - run_bytes - added_row_count as f64 * row_bytes;
     let fleet_row_count = match query_nodes.is_empty() {
         true => u64::MAX,
@@ -106,11 +114,15 @@ pub fn compute_capacity(
     }
 }
 
-/// Returns the rows that several compactions may replace in one publication. Like those of one run, they must fit
-/// into the memory of the `query_nodes` beside their replacement.
-pub fn compute_batch_row_count(config: &IndexerConfig, query_nodes: &[Member], dimension: usize) -> u64 {
+/// Returns the rows that one publication may replace. Like those of one run, they must fit into the memory of the
+/// `query_nodes` beside their replacement.
+pub fn compute_replaceable_row_count(
+    config: &IndexerConfig,
+    query_nodes: &[Member],
+    dimension: usize,
+) -> u64 {
     let fleet_bytes = query_nodes.iter().map(|member| member.memory_bytes).sum::<u64>() as f64;
-    MAX_BATCH_ROW_COUNT.min((fleet_bytes * MIN_FLEET_SHARE / estimate_row_bytes(config, dimension)) as u64)
+    (fleet_bytes * MIN_FLEET_SHARE / estimate_row_bytes(config, dimension)) as u64
 }
 
 fn estimate_row_bytes(config: &IndexerConfig, dimension: usize) -> f64 {

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pagevec_catalog::{ArtifactId, DeleteSet, EditInput, ManifestEdit, Region, RegionPath, RunPositions};
+use pagevec_catalog::{
+    ArtifactId, DeleteSet, EditInput, Layout, ManifestEdit, Region, RegionPath, RunPositions,
+};
 use pagevec_cluster::Cluster;
 use pagevec_error::Result;
 use pagevec_index::build::LayoutOptions;
@@ -32,6 +34,9 @@ use crate::validation::{TaskGroundTruth, ValidationSet};
 /// What a job builds, apart from the rows.
 pub struct BuildInput {
     pub schema: Schema,
+    /// With it, rows that leave the root are built into both layouts. The caller of a build in a global region below
+    /// the root must add the partitioned rows of each unconverted source to its edit.
+    pub partition_key: Option<String>,
     /// The index when the job began.
     pub index: Arc<LoadedIndex>,
     pub validation_set: Arc<ValidationSet>,
@@ -39,6 +44,8 @@ pub struct BuildInput {
     pub region: RegionPath,
     /// Whether the rows move to the leaves below `region` even if they fit into one run. Not for a job with checkpoints.
     pub is_push_down: bool,
+    /// Whether the rows leave the root if a namespace with a partition key would push them down at once.
+    pub may_skip_root: bool,
     /// The region of `index` whose children the job replaces.
     pub removed_region: Option<RegionPath>,
     /// Rows that are not in `index`.
@@ -52,10 +59,12 @@ impl BuildInput {
     pub fn new(snapshot: &LoadedVersion, validation_set: Arc<ValidationSet>) -> Self {
         Self {
             schema: snapshot.get_schema().clone(),
+            partition_key: snapshot.get_schema().get_partition_key().map(str::to_owned),
             index: snapshot.index.clone(),
             validation_set,
             region: Vec::new(),
             is_push_down: false,
+            may_skip_root: false,
             removed_region: None,
             added_row_count: 0,
             allows_copies: true,
@@ -115,6 +124,12 @@ struct BuildPlan {
     /// See [`RunInfo::basis_version`].
     #[serde(default)]
     basis_version: u8,
+    /// See [`BuildInput::partition_key`]. The runs of an import that was planned before its declaration are unconverted.
+    #[serde(default)]
+    partition_key: Option<String>,
+    /// Whether the rows leave the root even if they fit into one run.
+    #[serde(default)]
+    skips_root: bool,
     ground_truth: TaskGroundTruth,
 }
 
@@ -161,7 +176,8 @@ impl RunBuilder {
             input,
             plan,
         };
-        build.build_region(sources, build.input.region.clone(), build.input.is_push_down).await?;
+        let is_push_down = build.input.is_push_down || build.plan.skips_root;
+        build.build_region(sources, build.input.region.clone(), is_push_down).await?;
         let (mut output, input) = (build.output.into_inner(), build.input);
         // The output of a compaction replaces about as many bytes.
         let added_runs = if input.added_row_count > 0 { &output.runs[..] } else { &[] };
@@ -217,6 +233,11 @@ impl RunBuilder {
             basis_delete_count,
             basis_duplicate_count,
             basis_version: Basis::VERSION,
+            partition_key: input.partition_key.clone(),
+            skips_root: input.may_skip_root
+                && input.partition_key.is_some()
+                && *added_row_count >= capacity.get_min_partitioned_row_count()
+                && *added_row_count as f64 > index.live_row_count as f64 * self.config.merge_threshold,
             ground_truth,
         })
     }
@@ -276,11 +297,21 @@ impl Build<'_> {
                 self.count_partitioned_rows(&sources, &path);
                 return self.build_run(sources, path).await;
             }
-            let leaves = self.partition_rows(sources, &path).await?.into_iter();
-            let builds = leaves.map(|(path, sources)| self.build_region(sources, path, false));
-            join_steps(builds.collect()).await.map(drop)
+            let mut builds = Vec::new();
+            if path.is_empty() && self.plan.partition_key.is_some() {
+                builds.push(self.build_region(sources.clone(), vec![Layout::PARTITIONED_CHILD_INDEX], false));
+            }
+            builds.push(self.build_descendants(sources, path).boxed());
+            join_steps(builds).await.map(drop)
         }
         .boxed()
+    }
+
+    /// Builds `sources` below the region `path`. Below the root, it builds the global layout.
+    async fn build_descendants(&self, sources: Vec<Source>, path: RegionPath) -> Result<()> {
+        let leaves = self.partition_rows(sources, &path).await?.into_iter();
+        let builds = leaves.map(|(path, sources)| self.build_region(sources, path, false));
+        join_steps(builds.collect()).await.map(drop)
     }
 
     /// Returns whether the region `path` needs no partitioning. A run that a larger indexer has built is kept.
@@ -306,21 +337,28 @@ impl Build<'_> {
             self.input.index.manifest.count_live_rows(&region),
             options.layout.copy_count,
         );
+        // Ground truth and progress count each row once.
+        let is_global = Layout::Global.contains_region(&region);
+        options.partition_key = self.plan.partition_key.clone().filter(|_| !is_global);
+        let validation_queries = if is_global { self.validation_queries.clone() } else { Arc::default() };
         let call = self.steps.call_worker(|header| BuildRun {
             header,
             sources: sources.clone(),
             dimension: self.input.schema.dimension,
             metric: self.input.schema.metric,
             options: options.clone(),
-            validation_queries: self.validation_queries.clone(),
+            validation_queries: validation_queries.clone(),
         });
         if let Some(built) = self.steps.run_once(&format_step_name("build_leaf", &region), call).await? {
             let (info, logical_bytes, deletes) = (built.info, built.logical_bytes, DeleteSet::default());
-            self.input.progress.lock().built_row_count += u64::from(info.row_count);
+            if is_global {
+                self.input.progress.lock().built_row_count += u64::from(info.row_count);
+            }
             let mut output = self.output.lock();
             output.runs.push(Run {
                 overlay: Default::default(),
-                has_partitioned_copy: false,
+                has_partitioned_copy: self.plan.partition_key.is_some()
+                    && Layout::from_region(&region) == Some(Layout::Global),
                 shards: Default::default(),
                 id: info.id,
                 row_count: info.row_count,

@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use pagevec_catalog::{EditInput, ManifestEdit};
+use pagevec_catalog::{EditInput, Layout, ManifestEdit};
 use pagevec_cluster::Role;
 use pagevec_error::Result;
 use pagevec_serving::LoadedVersion;
+use pagevec_serving::state::Manifest;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::context::{Job, JobFactory, JobMode};
 use super::maintenance_job::{EndedJob, JobLauncher, MaintenanceJob};
-use crate::building::capacity::compute_batch_row_count;
+use crate::building::capacity::compute_replaceable_row_count;
 use crate::building::run_builder::{BuildInput, BuildOutput};
 use crate::building::source::Source;
 use crate::building::step_runner::join_steps;
@@ -24,6 +25,7 @@ use crate::publication::candidate::{EditKind, ResolvedEdit};
 use crate::publication::late_changes::LateChanges;
 use crate::publication::prefetcher::BACKGROUND_PREFETCH_TIMEOUT;
 use crate::scheduling::admission::run_admitted;
+use crate::scheduling::key_conversion::plan_key_conversion;
 use crate::scheduling::planner::{
     Compaction, CompactionPolicy, batch_compactions, list_input_runs, prioritize_descendants,
 };
@@ -32,12 +34,16 @@ use crate::scheduling::planner::{
 const COMPACTIONS_PER_INDEXER: usize = 4;
 /// Other jobs leave one slot for the root and one for its descendants. Under steady writes they always run.
 const MIN_COMPACTION_SLOT_COUNT: usize = 2;
+/// A batch of compactions has no checkpoints, so this bounds the work that a lost leader wastes.
+const MAX_BATCH_ROW_COUNT: u64 = 4_000_000;
 /// Time without batches after a failed compaction, so that a corrupt run does not block other regions.
 const BATCHING_BACKOFF: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct CompactionJob {
     failure_time: Option<Instant>,
+    /// The number of the running job that converts runs for the partition key.
+    key_conversion_number: Option<u32>,
 }
 
 impl MaintenanceJob for CompactionJob {
@@ -46,8 +52,19 @@ impl MaintenanceJob for CompactionJob {
         let JobFactory { services, term, locks, .. } = factory;
         let index = &version.index;
         let capacity = services.run_builder.compute_capacity(index, 0);
-        let busy_ids =
-            index.manifest.runs.iter().map(|run| run.id).filter(|&id| locks.borrow().is_locked(id)).collect();
+        let list_busy_ids = || {
+            index.manifest.runs.iter().map(|run| run.id).filter(|&id| locks.borrow().is_locked(id)).collect()
+        };
+        let query_nodes = services.cluster.list_members_with_role(Role::Query);
+        let max_row_count = compute_replaceable_row_count(&services.config, &query_nodes, capacity.dimension);
+        let has_partition_key = version.get_schema().get_partition_key().is_some();
+        if has_partition_key && self.key_conversion_number.is_none() {
+            let batch = plan_key_conversion(&index.manifest, &list_busy_ids(), &capacity, max_row_count);
+            if !batch.is_empty() {
+                self.key_conversion_number = start_batch(launcher, batch, true);
+            }
+        }
+        let busy_ids = list_busy_ids();
         let budget = services
             .run_builder
             .fleet_monitor
@@ -58,8 +75,13 @@ impl MaintenanceJob for CompactionJob {
         let indexer_count = services.cluster.list_members_with_role(Role::Indexer).len().max(1);
         // One slot stays free for the merges of flushed runs.
         let max_conversion_count = SLOTS_PER_WORKER * indexer_count - 1;
-        let policy =
-            CompactionPolicy { max_root_bytes, max_segment_bytes, max_conversion_count, ..launcher.policy };
+        let policy = CompactionPolicy {
+            max_root_bytes,
+            max_segment_bytes,
+            max_conversion_count,
+            has_partition_key,
+            ..launcher.policy
+        };
         let backfilled_indexes = version.get_schema().list_backfilled_indexes();
         let compactions =
             policy.plan_compactions(&index.manifest, &busy_ids, &capacity, now_ms, &backfilled_indexes);
@@ -67,49 +89,60 @@ impl MaintenanceJob for CompactionJob {
         let free_count = (COMPACTIONS_PER_INDEXER * indexer_count)
             .saturating_sub(launcher.running_jobs.count_jobs())
             .max(MIN_COMPACTION_SLOT_COUNT.saturating_sub(running_count));
-        let query_nodes = services.cluster.list_members_with_role(Role::Query);
         let max_row_count = match self.failure_time.is_some_and(|time| time.elapsed() < BATCHING_BACKOFF) {
             true => 0,
-            false => compute_batch_row_count(&services.config, &query_nodes, capacity.dimension),
+            false => MAX_BATCH_ROW_COUNT.min(max_row_count),
         };
         let mut batches = batch_compactions(compactions, &index.manifest, max_row_count);
         prioritize_descendants(&mut batches, &index.manifest, &busy_ids);
         for batch in batches.into_iter().take(free_count) {
-            let inputs = list_input_runs(&batch, &index.manifest);
-            let input_ids = inputs.clone().map(|run| run.id).collect();
-            let splitter_ids = index.manifest.regions.values().filter_map(|region| region.splitter_id);
-            let read_ids = inputs
-                .flat_map(|run| run.overlay.list_artifact_ids().chain(run.deletes.get_stored_id()))
-                .chain(splitter_ids)
-                .collect();
-            let number = launcher.running_jobs.get_next_number();
-            // After a concurrent publication, the end of its job leads to a new plan.
-            if locks
-                .send_if_modified(|locks| locks.lock_inputs(number, index.manifest_id, input_ids, read_ids))
-            {
-                let queue = services.admission_queues.compactions.clone();
-                launcher.spawn_job(JobMode::Background, |job| {
-                    let task = run_compactions(job, version.clone(), batch, now_ms).boxed();
-                    if index.manifest.regions.is_empty() { run_admitted(queue, task).boxed() } else { task }
-                });
-            }
+            start_batch(launcher, batch, false);
         }
     }
 
     fn end_job(&mut self, job: EndedJob) {
         job.locks.send_modify(|locks| locks.unlock_inputs(job.number));
+        self.key_conversion_number.take_if(|number| *number == job.number);
         if job.has_failed {
             self.failure_time = Some(Instant::now());
         }
     }
 }
 
+/// Locks the inputs of `batch` and starts its job, whose number it returns. It returns `None` after a concurrent
+/// publication, the end of whose job leads to a new plan.
+fn start_batch(launcher: &mut JobLauncher, batch: Vec<Compaction>, is_key_conversion: bool) -> Option<u32> {
+    let JobLauncher { version, now_ms, factory, .. } = *launcher;
+    let index = &version.index;
+    let inputs = list_input_runs(&batch, &index.manifest);
+    let input_ids = inputs.clone().map(|run| run.id).collect();
+    let splitter_ids = index.manifest.regions.values().filter_map(|region| region.splitter_id);
+    let read_ids = inputs
+        .flat_map(|run| run.overlay.list_artifact_ids().chain(run.deletes.get_stored_id()))
+        .chain(splitter_ids)
+        .collect();
+    let number = launcher.running_jobs.get_next_number();
+    if !factory
+        .locks
+        .send_if_modified(|locks| locks.lock_inputs(number, index.manifest_id, input_ids, read_ids))
+    {
+        return None;
+    }
+    let queue = factory.services.admission_queues.compactions.clone();
+    launcher.spawn_job(JobMode::Background, |job| {
+        let task = run_compactions(job, version.clone(), batch, is_key_conversion, now_ms).boxed();
+        if index.manifest.regions.is_empty() { run_admitted(queue, task).boxed() } else { task }
+    });
+    Some(number)
+}
+
 /// Runs `compactions` and publishes them together. They were planned on `snapshot` at `now_ms`, and their inputs are
-/// locked for `job`.
+/// locked for `job`. Without `is_key_conversion`, a compaction of only unconverted runs leaves them so.
 async fn run_compactions(
     job: Job,
     snapshot: Arc<LoadedVersion>,
     compactions: Vec<Compaction>,
+    is_key_conversion: bool,
     now_ms: u64,
 ) -> Result<()> {
     let (job, index) = (&job, &snapshot.index);
@@ -120,18 +153,22 @@ async fn run_compactions(
     let removed_region =
         compactions.iter().find(|compaction| compaction.removes_children).map(|merge| merge.region.clone());
     let validation_set = job.publisher.get_validation_set();
-    let build_compaction = |Compaction { region, run_indexes, is_push_down, .. }| {
+    let build_compaction = |(Compaction { region, run_indexes, is_push_down, .. }, uses_key): (_, bool)| {
         let sources =
             run_indexes.iter().map(|&run_index| Source::from_compaction_input(index, run_index)).collect();
-        let input = BuildInput {
+        let mut input = BuildInput {
             region,
             is_push_down,
             removed_region: removed_region.clone(),
             ..BuildInput::new(&snapshot, validation_set.clone())
         };
+        input.partition_key.take_if(|_| !uses_key);
         job.run_builder.build_runs(&job.steps, input, sources)
     };
-    let builds = compactions.into_iter().map(build_compaction).collect();
+    let builds = list_builds(&index.manifest, compactions, is_key_conversion)
+        .into_iter()
+        .map(build_compaction)
+        .collect();
     drop(snapshot);
     let output = &join_steps(builds).await?.into_iter().reduce(merge_outputs).expect("a batch is not empty");
     let edit = &ManifestEdit {
@@ -164,6 +201,38 @@ async fn run_compactions(
         })
     };
     job.publish_edit(resolve_edit).await
+}
+
+/// Returns the builds that replace the inputs of `compactions` in each layout of `manifest`, and whether each uses the
+/// partition key, if there is one.
+fn list_builds(
+    manifest: &Manifest,
+    compactions: Vec<Compaction>,
+    is_key_conversion: bool,
+) -> Vec<(Compaction, bool)> {
+    let is_unconverted = |index: &usize| manifest.runs[*index].is_unconverted();
+    let mut builds = Vec::new();
+    let mut converted_indexes = Vec::new();
+    for mut compaction in compactions {
+        let Compaction { region, run_indexes, .. } = &mut compaction;
+        let uses_key = region.is_empty() || is_key_conversion || !run_indexes.iter().all(is_unconverted);
+        if region.is_empty() {
+            // The merge of all descendants has each row in two inputs, and the root is in both layouts.
+            run_indexes.retain(|&index| Layout::Global.contains_region(&manifest.runs[index].region));
+        } else if uses_key {
+            converted_indexes.extend(run_indexes.iter().copied().filter(is_unconverted));
+        }
+        builds.push((compaction, uses_key));
+    }
+    if !converted_indexes.is_empty() {
+        let region = vec![Layout::PARTITIONED_CHILD_INDEX];
+        let is_push_down = manifest.regions.contains_key(&region);
+        builds.push((
+            Compaction { region, run_indexes: converted_indexes, is_push_down, removes_children: false },
+            true,
+        ));
+    }
+    builds
 }
 
 fn merge_outputs(mut output: BuildOutput, other: BuildOutput) -> BuildOutput {

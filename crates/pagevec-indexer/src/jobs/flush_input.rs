@@ -109,23 +109,34 @@ pub async fn prepare_flush_input(job: &Job, snapshot: &LoadedVersion) -> Result<
     let text_indexes = snapshot.get_schema().list_text_indexes();
     let mut growth_by_run = BTreeMap::new();
     let mut overlay_patches = Vec::new();
-    for ((row, _), (_, patch)) in located_patches.into_iter().zip(&indexed_patches) {
-        let run_index = index.run_set.find_run_index(row.run_id).expect("the row was found in these runs");
-        let growth = growth_by_run
-            .entry(run_index)
-            .or_insert_with(|| RecordGrowth::new(&index.manifest.runs[run_index]));
-        // An overlay has no postings.
-        let changes_indexed_text = patch.list_changes().any(|(name, _)| text_indexes.contains_key(name));
-        if !changes_indexed_text && growth.try_add_patch(patch, job.config.max_overlay_patch_bytes) {
-            overlay_patches.push((row, patch.clone()));
+    let mut overlay_id_count = 0;
+    let partition_key = snapshot.get_schema().get_partition_key();
+    // The copies of a row in both layouts get an overlay each, or are both replaced.
+    for copies in located_patches.chunk_by(|(left, _), (right, _)| left.id == right.id) {
+        let (first_row, patch) = &copies[0];
+        let try_add_copy = |(row, _): &LocatedPatch| {
+            let run_index =
+                index.run_set.find_run_index(row.run_id).expect("the row was found in these runs");
+            growth_by_run
+                .entry(run_index)
+                .or_insert_with(|| RecordGrowth::new(&index.manifest.runs[run_index]))
+                .try_add_patch(patch, job.config.max_overlay_patch_bytes)
+        };
+        // An overlay has no postings, and the region of a partitioned row depends on its key.
+        let needs_rewrite = patch
+            .list_changes()
+            .any(|(name, _)| text_indexes.contains_key(name) || Some(name) == partition_key);
+        if !needs_rewrite && copies.iter().all(try_add_copy) {
+            overlay_patches.extend_from_slice(copies);
+            overlay_id_count += 1;
         } else {
-            patched_rows.push(row);
+            patched_rows.push(first_row.clone());
         }
     }
     let environment = job.resolver.artifacts.store.get_environment();
-    environment.count_event_if(overlay_patches.len() < indexed_patches.len(), "rewritten patched row");
+    environment.count_event_if(overlay_id_count < indexed_patches.len(), "rewritten patched row");
     let masked_ids = log.list_changed_ids(patched_rows.iter().map(|row| row.id.clone()));
-    let uploads = PatchedRows::pack_matches(snapshot, patched_rows, overlay_patches.len())?
+    let uploads = PatchedRows::pack_matches(snapshot, patched_rows, overlay_id_count)?
         .into_iter()
         .map(|rows| store_patched_rows(job, snapshot, rows));
     let copies: Vec<_> =

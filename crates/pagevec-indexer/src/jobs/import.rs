@@ -48,6 +48,7 @@ impl MaintenanceJob for ImportBuildJob {
                 BuildInput::new(launcher.version, launcher.factory.publisher.get_validation_set());
             // A delete filter since the commit needs its columns, even if the head has made them unfilterable.
             if let Some(schema) = find_import(head, import_id).ok().and_then(|import| import.schema.clone()) {
+                input.partition_key = input.partition_key.or(schema.get_partition_key().map(str::to_owned));
                 input.schema = schema;
                 input.schema.inherit_text_options(launcher.version.get_schema());
             }
@@ -149,7 +150,7 @@ async fn build_runs(
     let sources = list_import_sources(&job.steps, plan, import_id, part_count).await?;
     let row_count = Size::from_sources(&sources).row_count;
     let progress = job.term.namespace.get_state::<ImportProgress>().begin_build(import_id, row_count);
-    let input = BuildInput { added_row_count: row_count, progress, ..input };
+    let input = BuildInput { added_row_count: row_count, may_skip_root: true, progress, ..input };
     Ok((row_count, job.run_builder.build_runs(&job.steps, input, sources).await?))
 }
 

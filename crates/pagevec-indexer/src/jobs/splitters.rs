@@ -49,7 +49,7 @@ fn list_stale_regions(
 fn list_sampled_runs(manifest: &Manifest, path: &[u16], region: Region) -> Vec<(u16, usize)> {
     let runs = manifest.runs.iter().enumerate().filter(|(_, run)| run.get_live_count() > 0);
     let runs = runs.filter_map(|(index, run)| Some((*run.region.strip_prefix(path)?.first()?, index)));
-    runs.filter(|&(child, _)| region.is_stale_child(child)).collect()
+    runs.filter(|&(child, _)| child < region.child_count && region.is_stale_child(child)).collect()
 }
 
 /// Returns the new splitter of `region`, or `None` if a later job has to train one.

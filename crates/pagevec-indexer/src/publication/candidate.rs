@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pagevec_catalog::{ArtifactId, DeleteSet, EditInput, ManifestEdit, apply_edit, preview_edit};
+use pagevec_catalog::{ArtifactId, DeleteSet, EditInput, Layout, ManifestEdit, apply_edit, preview_edit};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::RunInfo;
 use pagevec_serving::state::{Manifest, Run};
@@ -99,6 +99,7 @@ impl<'a> ResolvedEdit<'a> {
     pub fn derive_manifest(&self, base: &LoadedVersion) -> Result<(Manifest, u64)> {
         let mut manifest = apply_edit(&base.index.manifest, self.edit.clone())
             .map_err(|error| Error::new(ErrorCode::Internal, format!("invalid manifest edit: {error}")))?;
+        check_key_overlays(base, &manifest)?;
         mark_stale_bases(
             &base.index.manifest,
             &mut manifest,
@@ -109,6 +110,18 @@ impl<'a> ResolvedEdit<'a> {
         let built_row_count: u64 = self.edit.added_runs.iter().map(|run| u64::from(run.row_count)).sum();
         Ok((manifest, built_row_count + resized_row_count))
     }
+}
+
+/// Fails if an overlay of `manifest` changes the key of a row whose region depends on it. Only a flush that began before
+/// the declaration of the key makes such an overlay, so the next attempt of the job does not.
+fn check_key_overlays(base: &LoadedVersion, manifest: &Manifest) -> Result<()> {
+    let Some(name) = base.get_schema().get_partition_key() else { return Ok(()) };
+    let runs = manifest.runs.iter().filter(|run| !Layout::Global.contains_region(&run.region));
+    if runs.flat_map(|run| &run.overlay.layers).any(|layer| layer.attributes.contains_key(name)) {
+        let message = format!("attribute {name:?} was patched before it became the partition key");
+        return Err(Error::new(ErrorCode::Conflict, message));
+    }
+    Ok(())
 }
 
 /// An index that is ready for the compare-and-swap.

@@ -1,9 +1,10 @@
 //! Turns patches by id into overlays of the runs that hold their rows, and follows those rows across a rebase.
 
 use std::collections::BTreeMap;
+use std::iter::repeat_n;
 use std::sync::Arc;
 
-use pagevec_catalog::{ArtifactId, OverlayEdit};
+use pagevec_catalog::{ArtifactId, Layout, OverlayEdit};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Patch, RowId, Schema, SelectMatch};
 use pagevec_serving::{RunSelection, RunSet};
@@ -29,7 +30,7 @@ pub fn group_by_run(patches: Vec<LocatedPatch>) -> PatchesByRun {
     groups
 }
 
-/// Finds the row of each of `patches` in `runs`.
+/// Finds the rows of each of `patches` in `runs`, in the same order. An id has at most one row in each layout.
 pub async fn locate_patches(
     job: &Job,
     runs: &RunSelection,
@@ -37,12 +38,24 @@ pub async fn locate_patches(
 ) -> Result<Vec<LocatedPatch>> {
     let ids = Vec::from_iter(patches.iter().map(|(id, _)| id.clone()));
     let mut rows = job.resolver.find_ids(runs, &ids).await?;
-    rows.sort_unstable_by(|left, right| left.id.cmp(&right.id));
-    if !rows.iter().map(|row| &row.id).eq(&ids) {
+    rows.sort_unstable_by(|left, right| (&left.id, left.run_id).cmp(&(&right.id, right.run_id)));
+    let layouts =
+        BTreeMap::from_iter(runs.list_runs().map(|run| (run.info.id, Layout::from_region(&run.region))));
+    let has_distinct_layouts = |copies: &[SelectMatch]| match copies {
+        [first, second] => {
+            layouts[&first.run_id].zip(layouts[&second.run_id]).is_some_and(|(left, right)| left != right)
+        }
+        _ => copies.len() == 1,
+    };
+    let groups = rows.chunk_by(|left, right| left.id == right.id);
+    if !groups.clone().map(|copies| &copies[0].id).eq(&ids) || !groups.clone().all(has_distinct_layouts) {
         let message = format!("{} ids are patched, but {} live rows have them", ids.len(), rows.len());
         return Err(Error::new(ErrorCode::Internal, message));
     }
-    Ok(rows.into_iter().zip(patches).map(|(row, (_, patch))| (row, patch.clone())).collect())
+    let row_patches =
+        groups.zip(patches).flat_map(|(copies, (_, patch))| repeat_n(patch.clone(), copies.len()));
+    let row_patches = Vec::from_iter(row_patches);
+    Ok(rows.into_iter().zip(row_patches).collect())
 }
 
 /// Stores `patches` as new layers above the overlays of `edits`, or else of `runs`, and then updates `edits`.
@@ -102,11 +115,13 @@ impl FlushedPatches {
         let mut moved_patches: IdPatches =
             moved_rows.map(|(row, patch)| (row.id.clone(), patch.clone())).collect();
         moved_patches.sort_unstable_by(|(left, _), (right, _)| left.cmp(right));
+        moved_patches.dedup_by(|(left, _), (right, _)| left == right);
         let environment = job.resolver.artifacts.store.get_environment();
         environment
             .count_event_if(has_same_rows && !moved_patches.is_empty(), "flush with moved patched rows");
-        // The outputs of a compaction are new runs, so no other patch is in them.
-        let relocated = group_by_run(locate_patches(job, &runs.select_all_runs(), &moved_patches).await?);
+        let mut relocated = group_by_run(locate_patches(job, &runs.select_all_runs(), &moved_patches).await?);
+        // The outputs of a compaction are new runs. A row in any other is the unmoved copy in the other layout.
+        relocated.retain(|run_id, _| !(is_current(run_id) && self.patches.contains_key(run_id)));
 
         // No suspension separates these changes, so a cancellation leaves a consistent state.
         self.patches.retain(|run_id, _| is_current(run_id));

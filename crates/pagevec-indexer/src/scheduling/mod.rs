@@ -3,6 +3,7 @@
 pub mod admission;
 pub mod flush_policy;
 pub mod indexer_monitor;
+pub mod key_conversion;
 pub mod planner;
 pub mod retry;
 pub mod run_locks;

@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use pagevec_catalog::{ArtifactId, Region, RegionPath};
+use pagevec_catalog::{ArtifactId, Layout, Region, RegionPath, Split};
 use pagevec_index::TextIndexes;
 use pagevec_serving::state::{Manifest, Run};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -59,6 +59,8 @@ pub struct CompactionPolicy {
     pub max_segment_bytes: u64,
     /// The limit on concurrent conversions, of such runs and of those with an older format or basis.
     pub max_conversion_count: usize,
+    /// Whether the rows leave the root even while they fit into one run.
+    pub has_partition_key: bool,
     /// A run is rewritten at the latest when its oldest delete has this age.
     pub erasure_delay_ms: u64,
     /// A run with a delete up to this version is rewritten at once.
@@ -71,6 +73,7 @@ pub struct CompactionPolicy {
 /// Totals over the descendants of a region.
 #[derive(Default)]
 struct Descendants {
+    /// A row in both layouts counts once.
     row_count: u64,
     run_count: usize,
     /// Regions that have runs.
@@ -85,6 +88,7 @@ impl CompactionPolicy {
             max_root_bytes: u64::MAX,
             max_segment_bytes: u64::MAX,
             max_conversion_count: 1,
+            has_partition_key: false,
             erasure_delay_ms: config.get_erasure_delay_ms(),
             purged_version: None,
             jitter_seed: Some(xxh3_64(namespace_name.as_bytes())),
@@ -105,14 +109,23 @@ impl CompactionPolicy {
         for (index, run) in manifest.runs.iter().enumerate() {
             run_indexes_by_region.entry(&run.region).or_default().push(index);
         }
-        let planner =
-            Planner { policy: self, runs: &manifest.runs, busy_ids, capacity, now_ms, backfilled_indexes };
+        let planner = Planner {
+            policy: self,
+            runs: &manifest.runs,
+            busy_ids,
+            capacity,
+            now_ms,
+            backfilled_indexes,
+            is_partitioned_layout_complete: manifest.is_partitioned_layout_complete(),
+        };
         let mut descendants = FxHashMap::<&[u16], Descendants>::default();
         for (region, indexes) in &run_indexes_by_region {
             let row_count = planner.measure_runs(indexes).row_count;
             for depth in 0..region.len() {
                 let totals = descendants.entry(&region[..depth]).or_default();
-                totals.row_count += row_count;
+                if depth > 0 || Layout::Global.contains_region(region) {
+                    totals.row_count += row_count;
+                }
                 totals.run_count += indexes.len();
                 totals.region_count += 1;
             }
@@ -192,6 +205,7 @@ struct Planner<'a> {
     capacity: &'a Capacity,
     now_ms: u64,
     backfilled_indexes: &'a TextIndexes,
+    is_partitioned_layout_complete: bool,
 }
 
 impl Planner<'_> {
@@ -213,15 +227,26 @@ impl Planner<'_> {
         indexes.sort_by_key(|&index| Reverse(self.runs[index].get_live_count()));
         let largest_index = indexes[0];
         indexes.retain(|&index| !self.is_busy(index));
-        let mut is_push_down = descendants.is_some_and(|descendants| {
-            !indexes.is_empty()
-                && (!region.is_empty() || self.is_root_due(&indexes, largest_index, descendants))
-        });
+        let mut is_push_down = !indexes.is_empty()
+            && match descendants {
+                Some(descendants) => {
+                    !region.is_empty() || self.is_root_due(&indexes, largest_index, descendants)
+                }
+                None => {
+                    region.is_empty()
+                        && self.policy.has_partition_key
+                        && self.measure_runs(&indexes).row_count
+                            >= self.capacity.get_min_partitioned_row_count()
+                }
+            };
         if !is_push_down {
+            // No query reads an incomplete layout, and each job of the conversion would rebuild its base runs.
+            let has_base_run = descendants.is_none()
+                && (self.is_partitioned_layout_complete || Layout::Global.contains_region(region));
             let first = (0..indexes.len()).find(|&rank| {
                 let (run, smaller) = (&self.runs[indexes[rank]], &indexes[rank + 1..]);
                 let fraction = self.measure_runs(smaller).row_count as f64 / run.get_live_count() as f64;
-                let is_merge_due = match descendants.is_none() && indexes[rank] == largest_index {
+                let is_merge_due = match has_base_run && indexes[rank] == largest_index {
                     true => fraction >= self.policy.add_jitter(self.policy.merge_threshold, run),
                     false => fraction >= TIER_MERGE_THRESHOLD && smaller.len() >= 2,
                 };
@@ -339,12 +364,17 @@ pub fn prioritize_descendants(
 
 /// Returns the merge of the first region that is divided by id hash among far too many children.
 fn plan_hash_region_merge(manifest: &Manifest, capacity: &Capacity) -> Option<Compaction> {
-    let mut hash_regions = manifest.regions.iter().filter(|(_, region)| region.splitter_id.is_none());
+    let mut hash_regions = manifest
+        .regions
+        .iter()
+        .filter(|(_, region)| region.get_split() == Split::IdHash && region.child_count > 1);
     hash_regions.find_map(|(path, region)| {
         let is_descendant = |run: &Run| run.region.len() > path.len() && run.region.starts_with(path);
         let run_indexes: Vec<_> =
             (0..manifest.runs.len()).filter(|&index| is_descendant(&manifest.runs[index])).collect();
-        let size = run_indexes.iter().map(|&index| Size::from_run(&manifest.runs[index])).sum();
+        let runs = run_indexes.iter().map(|&index| &manifest.runs[index]);
+        let size =
+            Layout::from_region(path).unwrap_or(Layout::Global).filter_runs(runs).map(Size::from_run).sum();
         let needed_child_count = capacity.measure_load(size) / CHILD_LOAD;
         let is_due =
             !run_indexes.is_empty() && needed_child_count * MAX_HASH_CHILD_RATIO < region.child_count.into();

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pagevec_catalog::{ArtifactId, format_part_key};
+use pagevec_catalog::{ArtifactId, Layout, format_part_key};
 use pagevec_index::{Extent, RunTop, decode_primary_rows};
 use pagevec_serving::state::{Head, Manifest, Run};
 use pagevec_storage::unseal;
@@ -11,6 +11,7 @@ use roaring::RoaringBitmap;
 use super::ground_truth::check_ground_truth;
 use super::objects::{Objects, read_artifact};
 use super::retention::RowIdentity;
+use super::stored_layouts::StoredLayouts;
 use super::stored_overlay::StoredOverlay;
 use crate::table::{Table, check_row, get_integer_id};
 
@@ -27,7 +28,8 @@ pub fn check_stored_index(
 ) -> Vec<&'static str> {
     let context = format!("version {} of {name}", head.version);
     let dimension = head.schema.as_ref().expect("a namespace with an index exists").dimension;
-    let (mut live_runs, mut events) = (BTreeMap::<u64, ArtifactId>::new(), Vec::new());
+    let mut layouts = StoredLayouts::new(&context, head);
+    let mut events = Vec::new();
     let mut vectors = BTreeMap::new();
     let read_extent = |extent: &Extent| {
         let key = format_part_key(name, extent.artifact_id, extent.part);
@@ -37,8 +39,13 @@ pub fn check_stored_index(
     let nodes = manifest.graph.iter().filter(|(_, layers)| !layers.is_empty());
     assert_eq!(
         BTreeSet::from_iter(nodes.map(|(run_id, _)| *run_id)),
-        manifest.runs.iter().filter(|run| !run.region.is_empty()).map(|run| run.id).collect(),
-        "the graph of {context} differs from its runs below the root"
+        manifest
+            .runs
+            .iter()
+            .filter(|run| Layout::from_region(&run.region) == Some(Layout::Global))
+            .map(|run| run.id)
+            .collect(),
+        "the graph of {context} differs from its global runs below the root"
     );
     for run in &manifest.runs {
         let deleted = read_deleted_positions(objects, name, run);
@@ -58,10 +65,7 @@ pub fn check_stored_index(
             for index in (0..rows.len()).filter(|&index| !deleted.contains(positions[index])) {
                 let id = get_integer_id(&rows.ids[index]);
                 vectors.insert(rows.ids[index].clone(), rows.get_vector(index).to_vec());
-                if let Some(other_id) = live_runs.insert(id, run.id) {
-                    panic!("{context} has row {id} live in the runs {other_id:032x} and {:032x}", run.id);
-                }
-
+                layouts.insert_row(run, id, rows.get_vector(index), &rows.attributes[index]);
                 if !logged_ids.contains(&id) {
                     check_row(
                         table,
@@ -81,8 +85,9 @@ pub fn check_stored_index(
         events.extend((run.region.len() > 1).then_some("run in a nested region"));
     }
     for id in table.keys() {
-        assert!(live_runs.contains_key(id) || logged_ids.contains(id), "{context} has lost row {id}");
+        assert!(layouts.contains_id(*id) || logged_ids.contains(id), "{context} has lost row {id}");
     }
+    events.extend(layouts.compare_layouts(manifest));
     check_ground_truth(objects, name, head, &vectors);
     events
 }

@@ -21,6 +21,7 @@ mod network_faults;
 mod orphans;
 mod overlays;
 mod panics;
+mod partition_key;
 mod partitioning;
 mod patches;
 mod purge_proofs;

@@ -93,6 +93,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         "skipped upsert",
         "subquery on a compute thread",
         "version with a delete bitmap",
+        "version with a partitioned layout",
         "version with regions",
         "version with several manifest deltas",
     ] {

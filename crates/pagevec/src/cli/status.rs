@@ -102,7 +102,7 @@ fn format_tables(Report { status, nodes, warnings }: &Report) -> String {
 fn format_conversion(name: &str, unconverted_count: u64, row_count: u64) -> Option<String> {
     (unconverted_count > 0).then(|| {
         let percentage = 100 * row_count.saturating_sub(unconverted_count) / row_count.max(1);
-        format!("\nCONVERTING {name}: {percentage}% done, {unconverted_count} rows have an older format")
+        format!("\nCONVERTING {name}: {percentage}% done, {unconverted_count} rows are left")
     })
 }
 
@@ -118,7 +118,7 @@ mod tests {
     fn conversion_is_shown_until_its_last_row() {
         assert_eq!(
             format_conversion("docs", 3, 900).unwrap(),
-            "\nCONVERTING docs: 99% done, 3 rows have an older format"
+            "\nCONVERTING docs: 99% done, 3 rows are left"
         );
         assert_eq!(format_conversion("docs", 0, 900), None);
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pagevec_catalog::{Region, RegionPath};
+use pagevec_catalog::{KeySplit, Layout, Region, RegionPath};
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::build::Splitter;
 
@@ -14,7 +14,9 @@ use super::{Build, format_step_name};
 use crate::building::capacity::{CHILD_LOAD, choose_child_count};
 use crate::building::source::{Size, Source, group_sources};
 use crate::building::step_runner::{StepMode, join_steps};
-use crate::building::worker::{LeafSources, PartitionRows, RegionTree, SampleRequest, TrainPartitioner};
+use crate::building::worker::{
+    ChooseKeySplit, LeafSources, PartitionRows, RegionTree, SampleRequest, TrainPartitioner,
+};
 
 /// A chunk grows by the planned size for each this many leaves, which keeps the size of its sections.
 const LEAVES_PER_PLANNED_CHUNK: u64 = 256;
@@ -50,15 +52,19 @@ impl Build<'_> {
     ) -> Result<BTreeMap<RegionPath, Vec<Source>>> {
         let load = self.current_capacity.measure_load(Size::from_sources(&sources));
         let extents: Vec<_> = sources.iter().flat_map(Source::split).collect();
-        drop(sources);
         let region = self.divide_region(&extents, path, load).await?;
+        if let [child] = region.list_children()[..] {
+            self.count_partitioned_rows(&sources, path);
+            return Ok([([&path[..], &[child]].concat(), sources)].into());
+        }
+        drop(sources);
         let tree = &match self.input.is_push_down {
             true => self.load_published_tree(region, path.clone()).await?,
             false => self.train_tree(region, &extents, path).await?,
         };
         let partition_chunk = |(index, chunk): (usize, Vec<Source>)| async move {
             let step_name = format!("{}/{index}", format_step_name("route_rows", path));
-            let reply = self.partition_chunk(&step_name, &chunk, tree).await?;
+            let reply = self.partition_chunk(&step_name, &chunk, tree, path).await?;
             self.count_partitioned_rows(&chunk, path);
             Ok(reply)
         };
@@ -75,6 +81,7 @@ impl Build<'_> {
         step_name: &str,
         chunk: &[Source],
         tree: &RegionTree,
+        path: &RegionPath,
     ) -> Result<LeafSources> {
         let pieces = group_sources(chunk.to_vec(), self.current_capacity.get_partition_bytes());
         let call = self.steps.call_workers(pieces, |header, sources| PartitionRows {
@@ -82,6 +89,8 @@ impl Build<'_> {
             sources,
             dimension: self.input.schema.dimension,
             tree: tree.clone(),
+            path: path.clone(),
+            partition_key: self.plan.partition_key.clone(),
         });
         self.steps.run_once(step_name, call).await
     }
@@ -101,7 +110,7 @@ impl Build<'_> {
                 Ok(Some((child, self.load_published_tree(region, path).await?)))
             })
         };
-        let children = join_steps((0..region.child_count).filter_map(load_child).collect());
+        let children = join_steps(region.list_children().into_iter().filter_map(load_child).collect());
         async move { Ok(RegionTree { region, children: children.await?.into_iter().flatten().collect() }) }
             .boxed()
     }
@@ -128,7 +137,7 @@ impl Build<'_> {
         let partition_chunk = |index| {
             let step_name = format!("{}/{index}", format_step_name("route_sample", path));
             let (chunk, tree): (&Vec<Source>, _) = (&chunks[index], &tree);
-            async move { self.partition_chunk(&step_name, chunk, tree).await }
+            async move { self.partition_chunk(&step_name, chunk, tree, path).await }
         };
         let replies = join_steps((0..chunks.len()).map(partition_chunk).collect()).await?;
         let divide_child = |(path, sources): (RegionPath, Vec<Source>)| {
@@ -196,13 +205,32 @@ impl Build<'_> {
             return Ok(region);
         }
         let needed_child_count = choose_child_count(load, self.max_child_count);
+        let sample = SampleRequest {
+            sources: sources.to_vec(),
+            dimension: self.input.schema.dimension,
+            max_chunk_bytes: self.plan.chunk_bytes,
+        };
+        if let Some(partition_key) = self.plan.partition_key.as_ref().filter(|_| published.is_none()) {
+            if path.is_empty() && load <= 1.0 {
+                // The rows leave the root only because its runs are in both layouts. They stay in one global run.
+                return Ok(Region::new(None, 1));
+            }
+            let create_request = |header| ChooseKeySplit {
+                header,
+                sample: sample.clone(),
+                partition_key: partition_key.clone(),
+                path: path.clone(),
+                buckets: KeySplit::from_bucket_range(needed_child_count, self.max_child_count),
+            };
+            if !Layout::Global.contains_region(path)
+                && let Some(split) = self.steps.call_worker(create_request).await?
+            {
+                return Ok(Region::from_key_split(split));
+            }
+        }
         let create_request = |header| TrainPartitioner {
             header,
-            sample: SampleRequest {
-                sources: sources.to_vec(),
-                dimension: self.input.schema.dimension,
-                max_chunk_bytes: self.plan.chunk_bytes,
-            },
+            sample: sample.clone(),
             metric: self.input.schema.metric,
             child_count: published.map_or(needed_child_count, |region| region.child_count),
         };

@@ -8,6 +8,7 @@ mod deduplicate;
 mod distinct_vectors;
 mod partition;
 mod scan;
+mod split_keys;
 mod train;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub use self::deduplicate::{
 };
 pub use self::partition::{LeafSources, PartitionRows, RegionTree};
 pub use self::scan::ScanRows;
+pub use self::split_keys::ChooseKeySplit;
 pub use self::train::{
     MIN_SAMPLE_ROW_COUNT, RefitSplitter, SampleRequest, TrainBasis, TrainPartitioner, choose_sampled_sources,
 };
@@ -31,6 +33,7 @@ pub fn register_worker(cluster: &Cluster, worker: Worker) {
     cluster.register_method(worker, build::build_run);
     cluster.register_method(worker, partition::partition_rows);
     cluster.register_method(worker, scan::scan_rows);
+    cluster.register_method(worker, split_keys::choose_key_split);
     cluster.register_method(worker, train::train_basis);
     cluster.register_method(worker, train::train_partitioner);
     cluster.register_method(worker, train::refit_splitter);

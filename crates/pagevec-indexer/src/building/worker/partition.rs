@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pagevec_catalog::{ArtifactId, Region, RegionPath};
+use pagevec_catalog::{ArtifactId, Region, RegionPath, Split};
 use pagevec_cluster::Rpc;
 use pagevec_error::{Error, Result};
 use pagevec_index::build::Splitter;
-use pagevec_index::{Extent, RowBatch};
+use pagevec_index::{Extent, RowBatch, hash_partition_key};
 use pagevec_serving::{Artifacts, pack_by_bytes};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,10 @@ pub struct PartitionRows {
     pub sources: Vec<Source>,
     pub dimension: usize,
     pub tree: RegionTree,
+    /// The region that `tree` divides.
+    pub path: RegionPath,
+    /// The attribute of each [`Split::KeyHash`].
+    pub partition_key: Option<String>,
 }
 
 /// Rows with the path of their leaf, relative to the root of a [`RegionTree`]. A path can repeat.
@@ -56,7 +60,7 @@ impl Rpc for PartitionRows {
 }
 
 pub async fn partition_rows(worker: Arc<Worker>, request: PartitionRows) -> Result<LeafSources> {
-    let PartitionRows { header, sources, dimension, tree } = request;
+    let PartitionRows { header, sources, dimension, tree, path, partition_key } = request;
     let (artifacts, row_bytes) = (worker.open_artifacts(&header), Size::from_sources(&sources).byte_count);
     // A part exists twice while it is encoded.
     let write_bytes = 2 * row_bytes.min(worker.budget.get_transfer_bytes());
@@ -67,7 +71,13 @@ pub async fn partition_rows(worker: Arc<Worker>, request: PartitionRows) -> Resu
         read_splitters(&artifacts, &tree)
     )?;
     let rows = Arc::new(rows);
-    let router = RowPartitioner { rows: rows.clone(), splitters, seed: header.output_id as u64 };
+    let router = RowPartitioner {
+        rows: rows.clone(),
+        splitters,
+        seed: header.output_id as u64,
+        root_path: path,
+        partition_key,
+    };
     let part_bytes = worker.partition_object_bytes.min(worker.budget.get_transfer_bytes());
     let parts = worker.run_computation(&header, move || router.plan_parts(&tree, part_bytes)).await;
 
@@ -107,6 +117,9 @@ struct RowPartitioner {
     splitters: BTreeMap<ArtifactId, Splitter>,
     /// For the regions that are divided by id hash.
     seed: u64,
+    /// The paths of the sections are relative to this.
+    root_path: RegionPath,
+    partition_key: Option<String>,
 }
 
 impl RowPartitioner {
@@ -123,22 +136,38 @@ impl RowPartitioner {
 
     /// Appends to `leaves` one section for each leaf of `tree`, which is at `path`, that gets any of `row_indexes`.
     fn route_rows(&self, tree: &RegionTree, path: &[u16], row_indexes: Vec<u32>, leaves: &mut Vec<Section>) {
-        let Region { splitter_id, child_count, .. } = tree.region;
-        let seed = self.seed.wrapping_add(path.len() as u64);
-        let assign_by_hash =
-            |&index: &u32| (hash_id(&self.rows.ids[index as usize], seed) % u64::from(child_count)) as u32;
-        let labels = match splitter_id {
-            Some(id) => self.splitters[&id].assign_selected(&self.rows.vectors, &row_indexes),
-            None => row_indexes.iter().map(assign_by_hash).collect(),
-        };
-        let mut children = vec![Vec::new(); child_count.into()];
-        labels.into_iter().zip(row_indexes).for_each(|(child, index)| children[child as usize].push(index));
-        for (child, row_indexes) in (0..child_count).zip(children).filter(|(_, indexes)| !indexes.is_empty())
-        {
+        let mut children = BTreeMap::<u16, Vec<u32>>::new();
+        for (child, index) in self.assign_rows(tree.region, path, &row_indexes).into_iter().zip(row_indexes) {
+            children.entry(child).or_default().push(index);
+        }
+        for (child, row_indexes) in children {
             let path = [path, &[child]].concat();
             match tree.children.get(&child) {
                 Some(subtree) => self.route_rows(subtree, &path, row_indexes, leaves),
                 None => leaves.push(Section { path, row_indexes }),
+            }
+        }
+    }
+
+    /// Returns the child of `region`, which is at `path`, for each of `row_indexes`.
+    fn assign_rows(&self, region: Region, path: &[u16], row_indexes: &[u32]) -> Vec<u16> {
+        let indexes = row_indexes.iter().map(|&index| index as usize);
+        match region.get_split() {
+            Split::Centroids(id) => {
+                let labels = self.splitters[&id].assign_selected(&self.rows.vectors, row_indexes);
+                labels.into_iter().map(|label| label as u16).collect()
+            }
+            Split::IdHash => {
+                let seed = self.seed.wrapping_add(path.len() as u64);
+                let hashes = indexes.map(|index| hash_id(&self.rows.ids[index], seed));
+                hashes.map(|hash| (hash % u64::from(region.child_count)) as u16).collect()
+            }
+            Split::KeyHash(split) => {
+                let name =
+                    self.partition_key.as_deref().expect("only a build with a partition key divides by it");
+                let full_path = [&self.root_path[..], path].concat();
+                let hashes = indexes.map(|index| hash_partition_key(self.rows.attributes[index].get(name)));
+                hashes.map(|hash| split.assign_key(&full_path, hash)).collect()
             }
         }
     }

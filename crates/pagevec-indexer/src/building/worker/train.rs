@@ -147,13 +147,27 @@ pub async fn refit_splitter(worker: Arc<Worker>, request: RefitSplitter) -> Resu
 async fn draw_sample(
     worker: &Worker,
     header: &StepHeader,
-    SampleRequest { sources, dimension, max_chunk_bytes }: SampleRequest,
+    request: SampleRequest,
     max_row_count: u64,
     row_bytes: u64,
 ) -> Result<(Vec<f32>, impl Send + use<>)> {
-    let (artifacts, budget) = (worker.open_artifacts(header), &worker.budget);
+    let dimension = request.dimension;
     let sample_count =
-        max_row_count.min((budget.memory_bytes as f64 * SAMPLE_MEMORY_FRACTION) as u64 / row_bytes);
+        max_row_count.min((worker.budget.memory_bytes as f64 * SAMPLE_MEMORY_FRACTION) as u64 / row_bytes);
+    let (chunks, memory) = reserve_sample(worker, header, request, sample_count, row_bytes).await;
+    let artifacts = worker.open_artifacts(header);
+    Ok((sample_vectors(&worker.reader, &artifacts, chunks, dimension, sample_count).await?, memory))
+}
+
+/// Returns the chunks to read for `sample_count` rows, and the reservation of one chunk and of `row_bytes` for each row.
+pub(super) async fn reserve_sample(
+    worker: &Worker,
+    header: &StepHeader,
+    SampleRequest { sources, max_chunk_bytes, .. }: SampleRequest,
+    sample_count: u64,
+    row_bytes: u64,
+) -> (Vec<Vec<Source>>, impl Send + use<>) {
+    let budget = &worker.budget;
     let chunks = group_sources(
         choose_sampled_sources(&sources, sample_count),
         max_chunk_bytes.min(budget.memory_bytes / 16),
@@ -161,8 +175,7 @@ async fn draw_sample(
     let estimate_chunk_bytes =
         |chunk: &Vec<Source>| Size::from_sources(chunk).byte_count + worker.reader.estimate_read_bytes(chunk);
     let chunk_bytes = chunks.iter().map(estimate_chunk_bytes).max().unwrap_or(0);
-    let memory = budget.reserve_memory(sample_count * row_bytes + chunk_bytes, header.is_urgent).await;
-    Ok((sample_vectors(&worker.reader, &artifacts, chunks, dimension, sample_count).await?, memory))
+    (chunks, budget.reserve_memory(sample_count * row_bytes + chunk_bytes, header.is_urgent).await)
 }
 
 /// Returns extents of `sources` that are evenly spaced over their rows. They have at least `sample_count` rows, and

@@ -2,6 +2,7 @@ use pagevec_catalog::{DeleteSet, Region};
 use pagevec_index::{Extent, FORMAT_VERSION, RunInfo};
 
 use super::*;
+use crate::scheduling::key_conversion::plan_key_conversion;
 
 const CAPACITY: Capacity =
     Capacity { dimension: 1, row_count: 1500, build_bytes: u64::MAX, segment_row_count: 1 };
@@ -9,6 +10,7 @@ const CAPACITY: Capacity =
 const POLICY: CompactionPolicy = CompactionPolicy {
     purged_version: None,
     max_conversion_count: 1,
+    has_partition_key: false,
     max_segment_bytes: u64::MAX,
     merge_threshold: 0.2,
     push_down_threshold: 0.15,
@@ -212,4 +214,32 @@ fn compactions_of_the_root_leave_a_slot_to_its_descendants() {
         prioritize_descendants(&mut batches, &manifest, &busy_ids);
         assert_eq!(Vec::from_iter(batches.iter().map(|batch| batch[0].region.clone())), expected_regions);
     }
+}
+
+#[test]
+fn base_run_of_an_incomplete_layout_is_merged_like_a_tier() {
+    let partitioned = &[Layout::PARTITIONED_CHILD_INDEX][..];
+    let mut manifest = create_manifest(&[(partitioned, 1000), (partitioned, 300), (&[0], 1300)]);
+    assert_eq!(plan(&manifest, &[]), []);
+    manifest.runs[2].has_partitioned_copy = true;
+    assert_eq!(plan(&manifest, &[]), [(vec![0, 1], false)]);
+}
+
+#[test]
+fn key_conversion_takes_a_sixteenth_of_the_rows_from_the_smallest_runs() {
+    let regions = Vec::from_iter((0..80).map(|child| [child]));
+    let base_runs = regions.iter().map(|region| (&region[..], 1000));
+    let manifest =
+        create_manifest(&Vec::from_iter(base_runs.chain([(&[][..], 5), (&[1], 600), (&[70], 10)])));
+    let plan_conversion = |max_row_count| {
+        let compactions =
+            plan_key_conversion(&manifest, &[0].into_iter().collect(), &CAPACITY, max_row_count);
+        Vec::from_iter(
+            compactions.into_iter().map(|compaction| (compaction.run_indexes, compaction.is_push_down)),
+        )
+    };
+    let expected =
+        [(vec![81, 1], true), (vec![2], false), (vec![3], false), (vec![4], false), (vec![82], false)];
+    assert_eq!(plan_conversion(u64::MAX), expected);
+    assert_eq!(plan_conversion(0), [(vec![82], false)]);
 }
