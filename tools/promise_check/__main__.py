@@ -15,7 +15,7 @@ from .scenario import Scenario
 
 
 def record_history(
-    arguments: argparse.Namespace, max_run_rows: int, output_directory: Path, report: Report
+    arguments: argparse.Namespace, max_run_rows: int, has_mirror: bool, output_directory: Path, report: Report
 ) -> None:
     cluster = Cluster(
         arguments.binary_directory.resolve(),
@@ -23,6 +23,7 @@ def record_history(
         arguments.base_port,
         max_run_rows,
         arguments.query_nodes,
+        has_mirror,
     )
     scenario = Scenario(cluster, arguments.seed, report)
     try:
@@ -45,11 +46,14 @@ def check_and_print(history_path: Path, report: Report) -> bool:
     return not report.violations
 
 
-def run_check(arguments: argparse.Namespace, max_run_rows: int) -> bool:
+def run_check(arguments: argparse.Namespace, max_run_rows: int, has_mirror: bool) -> bool:
     start, report = time.monotonic(), Report()
     output_directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
-    print(f"--max-run-rows {max_run_rows}; logs, bucket and history: {output_directory}", flush=True)
-    record_history(arguments, max_run_rows, output_directory, report)
+    print(
+        f"--max-run-rows {max_run_rows}, {has_mirror=}; logs, bucket and history: {output_directory}",
+        flush=True,
+    )
+    record_history(arguments, max_run_rows, has_mirror, output_directory, report)
     has_passed = check_and_print(output_directory / "history.jsonl", report)
     print(f"{time.monotonic() - start:.0f} s\n", flush=True)
     if has_passed and not arguments.keep:
@@ -77,12 +81,18 @@ def main() -> int:
         default=[4000, 100000],
         help="one run per value (default: 4000, for many runs, and 100000, for runs of several segments)",
     )
+    parser.add_argument(
+        "--record-mirror", action="store_true", help="gives every run a mirror (default: every second one)"
+    )
     parser.add_argument("--keep", action="store_true", help="keeps the logs and the history of a passing run")
     arguments = parser.parse_args()
     if arguments.history:
         results = [check_and_print(arguments.history, Report())]
     else:
-        results = [run_check(arguments, max_run_rows) for max_run_rows in arguments.max_run_rows]
+        results = [
+            run_check(arguments, max_run_rows, arguments.record_mirror or index % 2 == 1)
+            for index, max_run_rows in enumerate(arguments.max_run_rows)
+        ]
     return 0 if all(results) else 1
 
 

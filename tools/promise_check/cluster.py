@@ -11,6 +11,7 @@ from .history import Json
 
 INDEXERS = ["indexer-0", "indexer-1"]
 STORE = "store"
+MIRROR = "mirror"
 ERASURE_DEADLINE_SECONDS = 20
 NODE_FLAGS = (
     "--store s3://pagevec/check --memory 512MiB --threads 2 --flush-interval 1s --gc-grace 500ms "
@@ -27,26 +28,33 @@ class Cluster:
         base_port: int,
         max_run_rows: int,
         query_node_count: int,
+        has_mirror: bool = False,
     ) -> None:
         self.max_run_rows = max_run_rows
         self.binary_directory = binary_directory
         self.output_directory = output_directory
         self.query_nodes = [f"query-{index}" for index in range(query_node_count)]
-        self.process_names = [STORE, *self.query_nodes, *INDEXERS]
+        self.stores = [STORE, MIRROR] if has_mirror else [STORE]
+        self.process_names = [*self.stores, *self.query_nodes, *INDEXERS]
         self.ports = {name: base_port + 2 * index for index, name in enumerate(self.process_names)}
+        self.store_ports = [self.ports[name] for name in self.stores]
         self.query_ports = [self.ports[name] for name in self.query_nodes]
         self.processes: dict[str, subprocess.Popen] = {}
 
     def build_command(self, name: str) -> list[str]:
         port = self.ports[name]
         listen = ["--listen", f"127.0.0.1:{port}"]
-        if name == STORE:
-            data = ["--data-dir", str(self.output_directory / "bucket")]
+        if name in self.stores:
+            data = ["--data-dir", str(self.output_directory / ("bucket" if name == STORE else MIRROR))]
+            data += ["--profile", "brief" if name == STORE else "express"]
             return [str(self.binary_directory / "pagevec-store"), *listen, *data, "--threads", "2"]
         flags = (
             f"{NODE_FLAGS} --role {name.split('-')[0]} --rpc-listen 127.0.0.1:{port + 1} "
             f"--max-run-rows {self.max_run_rows} --endpoint http://127.0.0.1:{self.ports[STORE]}"
         )
+        if MIRROR in self.stores:
+            flags += " --record-mirror s3://pagevec/check"
+            flags += f" --record-mirror-endpoint http://127.0.0.1:{self.ports[MIRROR]}"
         return [str(self.binary_directory / "pagevec"), "serve", *listen, *flags.split()]
 
     def start_process(self, name: str) -> None:
@@ -59,7 +67,7 @@ class Cluster:
         if (exit_code := self.processes[name].poll()) is not None:
             raise RuntimeError(f"{name} exited with code {exit_code}; see {name}.log")
         try:
-            path = "/_admin/stats" if name == STORE else "/readyz"
+            path = "/_admin/stats" if name in self.stores else "/readyz"
             return send_request(self.ports[name], "GET", path)[0] == 200
         except OSError:
             return False
@@ -80,8 +88,8 @@ class Cluster:
         for name in names:
             self.processes[name].wait()
 
-    def configure_store(self, settings: Json) -> Json:
-        status, _, content = send_request(self.ports[STORE], "POST", "/_admin/config", settings)
+    def configure_store(self, settings: Json, name: str = STORE) -> Json:
+        status, _, content = send_request(self.ports[name], "POST", "/_admin/config", settings)
         if status != 200:
             raise RuntimeError(f"the store refused {settings}: {content!r}")
         return json.loads(content)

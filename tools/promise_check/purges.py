@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .bucket import find_stored_vectors
 from .client import Client, wait_until
-from .cluster import STORE, Cluster
+from .cluster import Cluster
 from .generator import generate_vector
 from .history import Json
 from .report import Report
@@ -23,7 +23,7 @@ class PurgeCheck:
 
     def __init__(self, cluster: Cluster, source: random.Random, report: Report) -> None:
         self.client = Client(cluster.query_ports, "purges", [])
-        self.store_port = cluster.ports[STORE]
+        self.store_ports = cluster.store_ports
         self.report = report
         self.rows: list[Json] = [
             {"id": row_id, "vector": generate_vector(source)} for row_id in range(ROW_COUNT)
@@ -51,7 +51,7 @@ class PurgeCheck:
             vectors = {
                 vector for vector, deleted in self.delete_versions.copy().items() if deleted <= version
             }
-            for key in set(find_stored_vectors(self.store_port, vectors).values()):
+            for key in set(find_stored_vectors(self.store_ports, vectors).values()):
                 self.report.add_violation(
                     "purge", f"{key} holds a row that was deleted up to version {version}"
                 )

@@ -9,11 +9,12 @@ from functools import partial
 
 from .bucket import find_stored_vectors
 from .client import Client, wait_until
-from .cluster import INDEXERS, STORE, Cluster
+from .cluster import INDEXERS, MIRROR, Cluster
 from .faults import FaultInjector
 from .generator import FIRST_MARKER_ID, IMPORTER, MATTERS, WRITER_COUNT, Generator, generate_search
 from .history import Event
 from .holds import HoldWorkload
+from .mirror_faults import MirrorFaultInjector
 from .purges import PurgeCheck
 from .report import Report
 from .retries import SOURCE_NAMESPACE, RetryWorkload
@@ -111,6 +112,10 @@ class Scenario:
             self.self_retrieval.poll_publications,
         ]
         steps += [self.retries.run_round] * CONCURRENT_RETRY_ROUND_COUNT
+        if MIRROR in self.cluster.stores:
+            mirror_injector = MirrorFaultInjector(self.cluster, self.seed)
+            steps.append(lambda _: mirror_injector.inject_faults(self.stop))
+            self.report.figures["mirror faults"] = mirror_injector.fault_counts
         injector = FaultInjector(self.cluster, [each.client.namespace for each in self.workloads], self.seed)
         with ThreadPoolExecutor(len(steps)) as pool:
             results = pool.map(self.repeat_step, range(len(steps)), steps)
@@ -151,7 +156,7 @@ class Scenario:
 
         def is_erased() -> bool:
             stored.clear()
-            stored.update(find_stored_vectors(self.cluster.ports[STORE], sent))
+            stored.update(find_stored_vectors(self.cluster.store_ports, sent))
             return stored.keys() == live_vectors
 
         try:
@@ -169,7 +174,7 @@ class Scenario:
         body = hold.workload.generator.generate_write(source, []) | {"deletes": [row["id"] for row in rows]}
         hold.client.call_until_success("write", "POST", "v2", body)
         hold.purge_rows()
-        for key in find_stored_vectors(self.cluster.ports[STORE], {row["vector"] for row in rows}).values():
+        for key in find_stored_vectors(self.cluster.store_ports, {row["vector"] for row in rows}).values():
             self.report.add_violation("purge", f"{key} holds a purged row")
         self.report.counts["checked: purge"] += 1
 
@@ -183,6 +188,13 @@ class Scenario:
             for _ in range(MASS_DELETION_SEARCH_COUNT):
                 workload.client.call_until_success("query", "POST", "v2/query", generate_search(source))
         self.cluster.start_processes(INDEXERS)
+
+    def check_mirror_coverage(self) -> None:
+        metric = 'pagevec_mirror_reads_total{result="hit"}'
+        hit_count = sum(self.cluster.read_counter(name, metric) for name in self.cluster.query_nodes)
+        self.report.figures["mirror hits since the last restart"] = hit_count
+        if not hit_count:
+            self.report.add_violation("coverage", "no query has read from the mirror")
 
     def run_scenario(self, duration_seconds: float) -> None:
         source = random.Random(self.seed)
@@ -199,6 +211,8 @@ class Scenario:
         for workload in self.workloads:
             workload.export_rows(0)
         self.search_after_mass_deletion(source)
+        if MIRROR in self.cluster.stores:
+            self.check_mirror_coverage()
         self.self_retrieval.search_after_base_compaction(source)
         for hold in self.holds:
             hold.release_hold()

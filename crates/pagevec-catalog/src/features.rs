@@ -16,12 +16,20 @@ pub const TEXT_INDEXES_FEATURE: &str = "text_indexes";
 /// The reader feature of a namespace that has had a [`JobKind::LogUpload`](crate::JobKind::LogUpload).
 pub const LOG_UPLOADS_FEATURE: &str = "log_uploads";
 
+/// The reader feature of a namespace that an indexer with a record mirror has led.
+pub const RECORD_MIRROR_FEATURE: &str = "record_mirror";
+
 /// The reader feature of a namespace whose schema has had a partition key.
 pub const PARTITION_KEY_FEATURE: &str = "partition_key";
 
 /// The names of the features that this build implements. A name is never reused for another meaning.
-const SUPPORTED_FEATURES: &[&str] =
-    &[LOG_UPLOADS_FEATURE, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE, TEXT_INDEXES_FEATURE];
+const SUPPORTED_FEATURES: &[&str] = &[
+    LOG_UPLOADS_FEATURE,
+    OVERLAYS_FEATURE,
+    PARTITION_KEY_FEATURE,
+    RECORD_MIRROR_FEATURE,
+    TEXT_INDEXES_FEATURE,
+];
 
 /// The features that this version or an earlier one has used. The swap that first stores the data of a feature inserts
 /// its name. No later swap removes it, because pins and restores retain that data.

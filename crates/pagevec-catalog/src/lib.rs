@@ -20,6 +20,7 @@ mod log_entry;
 mod manifest;
 mod manifest_chain;
 mod manifest_edit;
+mod mirror;
 mod overlay;
 mod pins;
 mod placement;
@@ -38,7 +39,8 @@ pub use creation_markers::{
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
 pub use features::{
-    Features, LOG_UPLOADS_FEATURE, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE, TEXT_INDEXES_FEATURE,
+    Features, LOG_UPLOADS_FEATURE, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE, RECORD_MIRROR_FEATURE,
+    TEXT_INDEXES_FEATURE,
 };
 pub use garbage::{
     GarbageCollector, ListingStatistics, find_artifact_version, find_proposed_version, find_proven_version,
@@ -60,6 +62,7 @@ pub use manifest::{
     is_isolated_region,
 };
 pub use manifest_edit::{EditError, EditInput, ManifestEdit, RunPositions, apply_edit, preview_edit};
+pub use mirror::{PartId, format_mirror_key, list_mirrored_parts, parse_mirror_key, register_mirror};
 pub use overlay::{Overlay, OverlayEdit, OverlayLayer, OverlayPageLocation, PatchedAttribute};
 pub use pins::{Pin, write_pinned_head};
 pub use placement::{IndexSize, PlacementGoal, PlacementSummary, ShardAssignment};

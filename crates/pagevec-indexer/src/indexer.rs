@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pagevec_cluster::{Cluster, Role};
-use pagevec_serving::{Limits, MemoryDemand, Serving, TrafficSample, Wake};
+use pagevec_serving::{Limits, MemoryDemand, RepairMirror, Serving, TrafficSample, Wake};
 use pagevec_storage::Store;
 
 use crate::building::memory_budget::{MemoryBudget, SelectBudget};
@@ -142,6 +142,9 @@ impl Indexer {
         });
         cluster.register_method(&supervisor, async |supervisor, request: Wake| {
             supervisor.wake_namespace(request)
+        });
+        cluster.register_method(&supervisor, async |supervisor, request: RepairMirror| {
+            supervisor.request_mirror_repair(request)
         });
         cluster.register_method(namespaces, async |namespaces, request: GetImportProgress| {
             let namespace = namespaces.open(&request.namespace)?;

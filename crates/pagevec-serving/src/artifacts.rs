@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagevec_catalog::{ArtifactId, DeleteSet, format_part_key};
+use pagevec_catalog::{ArtifactId, DeleteSet, format_mirror_key, format_part_key};
 use pagevec_error::{Error, Result};
-use pagevec_index::Extent;
+use pagevec_index::{Extent, verify_checksums};
 use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal, unseal};
 use roaring::RoaringBitmap;
 use serde::Serialize;
@@ -32,6 +32,17 @@ impl Artifacts {
     pub async fn read(&self, extent: Extent) -> Result<Bytes> {
         let key = self.format_key(extent.artifact_id, extent.part);
         Ok(self.store.get_range(&key, extent.offset..extent.offset + extent.length, self.priority).await?)
+    }
+
+    /// Reads whole records of a mirrored run, from the record mirror if this node has one and that delivers them intact.
+    pub async fn read_mirrored(&self, extent: Extent) -> Result<Bytes> {
+        let Some(mirror) = self.store.get_mirror() else { return self.read(extent).await };
+        let key = format_mirror_key(&self.namespace, (extent.artifact_id, extent.part));
+        let is_intact = |bytes: &[u8]| verify_checksums(&extent, bytes).is_ok();
+        // Few reads fall back, so that one does not enlarge this future.
+        let main_read = async { Box::pin(self.read(extent)).await };
+        let range = extent.offset..extent.offset + extent.length;
+        mirror.read_with_fallback(&key, range, self.priority, is_intact, main_read).await
     }
 
     /// Reads `extent` and decodes it, again if `decode` finds the bytes corrupt.

@@ -12,6 +12,7 @@ mod lease;
 mod limits;
 mod memory_pool;
 mod metadata;
+mod mirror_reporter;
 mod namespace;
 mod namespace_listing;
 mod packing;
@@ -36,6 +37,7 @@ pub use indexer_notifier::{IndexerNotifier, LATE_SWAP_DELAY, WAKE_TIMEOUT, Wake,
 pub use limits::{IdempotencyLimits, Limits};
 pub use memory_pool::{MemoryClass, MemoryPool, MemoryPoolConfig, MemoryReservation};
 pub use metadata::MetadataService;
+pub use mirror_reporter::RepairMirror;
 pub use namespace::{Namespace, NamespaceRegistry, check_namespace_name};
 pub use packing::pack_by_bytes;
 pub use query::{

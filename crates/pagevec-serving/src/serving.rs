@@ -12,6 +12,7 @@ use crate::indexer_notifier::IndexerNotifier;
 use crate::limits::Limits;
 use crate::memory_pool::MemoryPool;
 use crate::metadata::MetadataService;
+use crate::mirror_reporter::MirrorReporter;
 use crate::namespace::NamespaceRegistry;
 use crate::query::{Admission, QueryService};
 use crate::query_costs::CostLedger;
@@ -90,6 +91,15 @@ impl Serving {
             max_exact_bytes: limits.max_exact_bytes,
         });
         cluster.spawn(version_cache.clone().close_idle_namespaces());
+        if let Some(mirror) = store.get_mirror() {
+            let reporter = MirrorReporter {
+                mirror: mirror.clone(),
+                namespaces: namespaces.clone(),
+                version_cache: version_cache.clone(),
+                indexer_notifier: indexer_notifier.clone(),
+            };
+            cluster.spawn(reporter.report_faults());
+        }
 
         let locator = Arc::new(SegmentLocator::new(cluster.clone(), &config));
         let segment_cache = SegmentCache::start(

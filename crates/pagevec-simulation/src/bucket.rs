@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::mirror::is_mirror_key;
 use crate::model::{Model, Objects};
 use crate::random::Random;
 
@@ -132,6 +133,8 @@ pub struct Traffic {
 pub struct Bucket {
     pub content: Mutex<Content>,
     pub faults: Mutex<StoreFaults>,
+    /// Replace `faults` for the keys of the record mirror.
+    pub mirror_faults: Mutex<StoreFaults>,
     pub traffic: Mutex<Traffic>,
     pub random: Random,
     interceptors: Mutex<Vec<(Matcher, oneshot::Sender<Interception>)>>,
@@ -147,6 +150,7 @@ impl Bucket {
         Arc::new(Self {
             content: Mutex::default(),
             faults: Mutex::default(),
+            mirror_faults: Mutex::default(),
             traffic: Mutex::default(),
             random,
             interceptors: Mutex::default(),
@@ -171,7 +175,7 @@ impl Bucket {
         self.record_request(node, access, key);
         let _pending =
             (access == Access::Get && !key.starts_with("nodes")).then(|| self.track_read(node, key));
-        let faults = self.faults.lock().clone();
+        let faults = self.select_faults(key).lock().clone();
         if let Some((_, delay)) = faults.failing_requests.filter(|(is_match, _)| is_match(node, access, key))
         {
             sleep(delay).await;
@@ -225,6 +229,10 @@ impl Bucket {
         result
     }
 
+    fn select_faults(&self, key: &str) -> &Mutex<StoreFaults> {
+        if is_mirror_key(key) { &self.mirror_faults } else { &self.faults }
+    }
+
     fn record_request(&self, node: usize, access: Access, key: &str) {
         let mut traffic = self.traffic.lock();
         (self.start.elapsed(), node, access, key).hash(&mut traffic.trace);
@@ -264,10 +272,11 @@ impl Bucket {
     }
 
     /// Returns `bytes`, with one bit inverted at the corruption rate, or above the `intact_download_limit` of `node`.
-    pub fn transmit(&self, node: usize, bytes: Bytes) -> Bytes {
-        let limit = self.faults.lock().intact_download_limit;
+    pub fn transmit(&self, node: usize, key: &str, bytes: Bytes) -> Bytes {
+        let faults = self.select_faults(key);
+        let limit = faults.lock().intact_download_limit;
         let exceeds_limit = limit.is_some_and(|(index, max_bytes)| index == node && bytes.len() > max_bytes);
-        if bytes.is_empty() || !exceeds_limit && !self.random.draw_bool(self.faults.lock().corruption_rate) {
+        if bytes.is_empty() || !exceeds_limit && !self.random.draw_bool(faults.lock().corruption_rate) {
             return bytes;
         }
         let mut corrupted = bytes.to_vec();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_node::{Error, ErrorCode, Node, NodeConfig, Result};
-use pagevec_storage::{Environment, ProcessState, Store};
+use pagevec_storage::{Environment, ProcessState, RecordMirror, Store};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -59,11 +59,14 @@ impl Simulation {
         let node = loop {
             let client = Arc::new(BucketClient { bucket: self.bucket.clone(), node: index });
             let store = Store::with_settings(
-                client,
+                client.clone(),
                 topology.block_cache_bytes,
                 topology.request_sizes,
                 environment.clone(),
             );
+            if let Some(location) = *self.mirror_location.lock() {
+                store.attach_mirror(RecordMirror::new(client, location.into(), environment.clone()));
+            }
             match Node::start(config.clone(), store, environment.clone(), self.network.bind(&address)).await {
                 Ok(node) => break node,
                 Err(error) => tracing::debug!(index, %error, "the node failed to start"),

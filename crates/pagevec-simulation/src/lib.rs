@@ -10,6 +10,7 @@ mod faults;
 mod fleet;
 mod jobs;
 mod labels;
+mod mirror;
 mod model;
 mod object_store;
 mod operator;
@@ -28,6 +29,7 @@ mod writes;
 
 pub use bucket::{Access, Interception, StoreFaults};
 pub use labels::{LabelMode, set_label_mode};
+pub use mirror::is_mirror_key;
 pub use random::Random;
 pub use read_model::{check_read, rank_rows};
 pub use reads::Query;

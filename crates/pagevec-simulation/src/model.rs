@@ -21,7 +21,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use pagevec_catalog::{ArtifactId, IdempotencyRecord, LogEntry, Receipts, get_epoch, parse_head_key};
+use pagevec_catalog::{
+    ArtifactId, IdempotencyRecord, LogEntry, Receipts, format_part_key, get_epoch, parse_head_key,
+    parse_mirror_key,
+};
 use pagevec_index::LogIndex;
 use pagevec_serving::state::{
     Head, Manifest, find_import, get_log_index_extent, list_committed_imports, list_copies,
@@ -155,7 +158,7 @@ pub struct Model {
     pub environments: Vec<Environment>,
 }
 
-fn read_manifest(objects: &Objects, name: &str, id: ArtifactId) -> Manifest {
+pub fn read_manifest(objects: &Objects, name: &str, id: ArtifactId) -> Manifest {
     let read_object = |key| ready(objects.get(&key).cloned().ok_or(StoreError::NotFound { key }));
     let manifest = Manifest::read_chain(name, id, read_object).now_or_never().expect("every read is ready");
     manifest.expect("a head references a valid manifest")
@@ -213,6 +216,11 @@ impl Model {
                 namespace.swap_ids.insert(head.swap_id);
                 self.observe_head(objects, name, head, receipts);
             }
+        } else if let Some((name, (id, part))) = parse_mirror_key(key) {
+            assert!(
+                objects.get(&format_part_key(name, id, part)).is_none_or(|source| source.starts_with(bytes)),
+                "{key} differs from its part in the main bucket"
+            );
         } else if parse_part_key(key).is_some() {
             assert!(
                 objects.get(key).is_none_or(|stored| stored == bytes),
@@ -228,7 +236,7 @@ impl Model {
     /// Checks the deletion of an existing object.
     pub fn observe_delete(&mut self, key: &str) {
         assert!(parse_head_key(key).is_none(), "the head {key} was deleted");
-        if let Some((name, id)) = parse_part_key(key) {
+        if let Some((name, id)) = parse_part_key(key).filter(|_| parse_mirror_key(key).is_none()) {
             let namespace = self.open_namespace(name);
             let version = namespace.head.version;
             assert!(

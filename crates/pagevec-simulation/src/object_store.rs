@@ -103,7 +103,11 @@ impl ObjectStore for BucketClient {
         let meta = describe_object(location.clone(), &object);
         let range =
             options.range.map_or(Ok(0..meta.size), |range| range.as_range(meta.size)).map_err(wrap_error)?;
-        let body = self.bucket.transmit(self.node, object.slice(range.start as usize..range.end as usize));
+        let body = self.bucket.transmit(
+            self.node,
+            location.as_ref(),
+            object.slice(range.start as usize..range.end as usize),
+        );
         let payload = GetResultPayload::Stream(stream::iter([Ok(body)]).boxed());
         Ok(GetResult { payload, meta, range, attributes: Default::default(), extensions: Default::default() })
     }

@@ -35,12 +35,15 @@ pub struct Simulation {
     pub(crate) answers: Mutex<BTreeMap<(String, u64, String), Vec<Hit>>>,
     /// The attempts whose response no client waits for.
     pub(crate) delayed_attempts: Mutex<JoinSet<()>>,
+    /// That of the nodes that start next.
+    pub(crate) mirror_location: Mutex<Option<&'static str>>,
     next_serial: AtomicU64,
 }
 
 impl Simulation {
     pub(crate) async fn start(random: Random, topology: Topology) -> Arc<Self> {
         let simulation = Arc::new(Self {
+            mirror_location: Mutex::new(topology.mirror_location),
             topology,
             bucket: Bucket::new(random.clone()),
             network: MemoryNetwork::new(Duration::from_millis(1)),

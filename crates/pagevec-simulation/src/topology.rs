@@ -28,6 +28,8 @@ pub struct Topology {
     pub segments: SegmentsConfig,
     /// Sizes of store requests.
     pub request_sizes: RequestSizes,
+    /// The location of the record mirror of all nodes, if they have one.
+    pub mirror_location: Option<&'static str>,
 }
 
 impl Default for Topology {
@@ -52,6 +54,7 @@ impl Default for Topology {
             replica_count: 2,
             segments: SegmentsConfig::new(MEMORY_BYTES),
             request_sizes: RequestSizes::default(),
+            mirror_location: None,
         }
     }
 }

@@ -49,6 +49,10 @@ const TAGGING_SEED_PERIOD: u64 = 7;
 const EVENTUAL_SEED_PERIOD: u64 = 5;
 /// Four seeds in this many declare a partition key. The period is coprime to the others.
 const PARTITION_KEY_SEED_PERIOD: u64 = 13;
+/// Four seeds in this many have a record mirror, with faults of its own. It is coprime to the other periods.
+const MIRROR_SEED_PERIOD: u64 = 17;
+/// Covers the time from a query that finds a fault of the mirror to the end of its repair.
+const MIRROR_REPAIR_DURATION: Duration = Duration::from_secs(30);
 
 /// Runs the workload of `seed`, and returns the first violation if there is one.
 pub fn run_seed(seed: u64) -> Result<Report, String> {
@@ -60,6 +64,7 @@ pub fn run_seed_with_labels(seed: u64, label_mode: LabelMode) -> Result<Report, 
     let create_topology = |random: &_| {
         let mut topology = draw_topology(random);
         topology.indexer.purge_relisting_delay = PURGE_RELISTING_DELAY;
+        topology.mirror_location = (seed % MIRROR_SEED_PERIOD < 4).then_some("mirror");
         if seed.is_multiple_of(DEFERRING_SEED_PERIOD) {
             topology.indexer.flush_interval = None;
             topology.indexer.erasure_deadline = SHORT_ERASURE_DEADLINE;
@@ -118,6 +123,9 @@ pub fn run_seed_with_labels(seed: u64, label_mode: LabelMode) -> Result<Report, 
         }
         if seed % PARTITION_KEY_SEED_PERIOD < 4 {
             tasks.spawn(simulation.clone().run_partition_key_client(end, max_id));
+        }
+        if simulation.topology.mirror_location.is_some() {
+            tasks.spawn(simulation.clone().inject_mirror_faults(end));
         }
         tasks.join_all().await;
         let delayed_attempts = std::mem::take(&mut *simulation.delayed_attempts.lock());
@@ -337,12 +345,16 @@ impl Simulation {
             if name == NAMES[0] && self.random.draw_bool(REPEATED_PURGE_PROBABILITY) {
                 self.check_purge_progress(index, name).await;
             }
+            if self.topology.mirror_location.is_some() {
+                sleep(MIRROR_REPAIR_DURATION).await;
+            }
             self.check_purge_completion(name).await;
             // An upload that arrives after the last collection stays until the next write.
             self.write(index, name, self.choose_shape(name), Write::default()).await.unwrap();
             sleep(self.topology.indexer.max_listing_delay).await;
             self.wait_until_settled(name).await;
             self.assert_no_garbage(name);
+            self.assert_mirror_is_filled(name);
         }
         let get_fleet_hash = |name| Some(self.get_head(name).index.as_ref()?.placement?.goal?.fleet_hash);
         let settled_states = NAMES.map(|name| (self.get_head(name).version, get_fleet_hash(name)));

@@ -60,6 +60,10 @@ pub(crate) struct Backend {
 }
 
 impl Backend {
+    pub fn in_process(client: Arc<dyn ObjectStore>) -> Self {
+        Self { client, paginated_client: None, prefix: String::new(), has_seen_versioning: Arc::default() }
+    }
+
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
         let result = self.client.get_range(&self.resolve_key(key)?, range.clone()).await;
         let bytes = result.map_err(|error| classify_error(key, &error))?;

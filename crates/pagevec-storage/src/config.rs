@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::client::HttpConnector;
 use object_store::gcp::GoogleCloudStorageBuilder;
@@ -15,6 +15,7 @@ use tower::BoxError;
 use crate::backend::Backend;
 use crate::credential_cache::cache_credentials;
 use crate::response_check::ResponseCheck;
+use crate::session_endpoint::{SessionEndpoint, SessionRouter};
 use crate::versioning::VersioningObserver;
 use crate::{S3Settings, StoreError};
 
@@ -147,7 +148,31 @@ impl StoreConfig {
         let builder = (self.region.iter().fold(builder, AmazonS3Builder::with_region))
             // A SHA-256 of each body would triple the CPU time of an upload.
             .with_unsigned_payload(true);
+        let is_directory_bucket = bucket.ends_with(DIRECTORY_BUCKET_SUFFIX);
+        let endpoint = if is_directory_bucket { self.find_session_endpoint(&builder, bucket)? } else { None };
+        let connector = SessionRouter { inner: connector, endpoint };
+        let builder = builder.with_s3_express(is_directory_bucket);
         build_client!(self, builder, connector)
+    }
+
+    /// Returns `None` if `builder` has no endpoint, so that the zonal one of AWS applies.
+    fn find_session_endpoint(
+        &self,
+        builder: &AmazonS3Builder,
+        bucket: &str,
+    ) -> Result<Option<SessionEndpoint>, BoxError> {
+        let get_value = |key| builder.get_config_value(&key);
+        let endpoint =
+            get_value(AmazonS3ConfigKey::S3Endpoint).or_else(|| get_value(AmazonS3ConfigKey::Endpoint));
+        let Some(endpoint) = endpoint else { return Ok(None) };
+        let is_virtual_hosted =
+            get_value(AmazonS3ConfigKey::VirtualHostedStyleRequest).is_some_and(|value| value == "true");
+        let client = builder.clone().with_client_options(self.create_client_options()?).build()?;
+        Ok(Some(SessionEndpoint {
+            bucket_url: if is_virtual_hosted { endpoint } else { format!("{endpoint}/{bucket}") },
+            region: get_value(AmazonS3ConfigKey::Region).unwrap_or_else(|| "us-east-1".to_owned()),
+            credentials: client.credentials().clone(),
+        }))
     }
 
     #[expect(clippy::disallowed_methods, reason = "reached only with Credentials::Ambient")]
@@ -199,11 +224,17 @@ impl StoreConfig {
         {
             return Err(self.describe_error(format!("the bucket name {bucket:?} is invalid")));
         }
+        let prefix = object_store::path::Path::parse(prefix).map_err(|error| self.describe_error(error))?;
+        Ok((scheme, bucket, if prefix.is_root() { String::new() } else { format!("{prefix}/") }))
+    }
+
+    /// Refuses a directory bucket, which can only be a [`RecordMirror`](crate::RecordMirror).
+    pub(crate) fn check_listing_order(&self) -> Result<(), StoreError> {
+        let (_, bucket, _) = self.parse_url()?;
         if bucket.ends_with(DIRECTORY_BUCKET_SUFFIX) {
             return Err(self.describe_error("a directory bucket (S3 Express) does not list keys in order"));
         }
-        let prefix = object_store::path::Path::parse(prefix).map_err(|error| self.describe_error(error))?;
-        Ok((scheme, bucket, if prefix.is_root() { String::new() } else { format!("{prefix}/") }))
+        Ok(())
     }
 
     fn check_settings(&self, scheme: &str) -> Result<(), StoreError> {

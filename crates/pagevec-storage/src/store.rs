@@ -1,8 +1,8 @@
 //! The store client that all other crates use.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -12,11 +12,13 @@ use parking_lot::Mutex;
 use crate::backend::{Backend, ListCursor};
 use crate::corruption::record_reread;
 use crate::range_cache::{RangeCache, RangeRequest};
-use crate::scheduler::{Request, RequestKind, Scheduler};
+use crate::scheduler::{Request, RequestKind, Scheduler, Telemetry};
 use crate::transport::TransportFactory;
 use crate::versioning::VERSIONING_MESSAGE;
 use crate::warming_window::{WarmingWindow, WindowSuspension};
-use crate::{Environment, ObjectEntry, ObjectVersion, Priority, StoreConfig, StoreError, SwapOutcome};
+use crate::{
+    Environment, ObjectEntry, ObjectVersion, Priority, RecordMirror, StoreConfig, StoreError, SwapOutcome,
+};
 
 const PARALLEL_CHUNK_COUNT: usize = 8;
 /// The [`FailedTransfer::byte_count`] of a [`Store::get`], whose size is unknown.
@@ -71,6 +73,7 @@ struct StoreState {
     failed_transfer: Mutex<Option<FailedTransfer>>,
     warming_window: WarmingWindow,
     removes_trailing_dots: AtomicBool,
+    mirror: OnceLock<Arc<RecordMirror>>,
 }
 
 impl Store {
@@ -87,6 +90,7 @@ impl Store {
 
     /// Opens the store of `config` without sending a request, for callers that never [`Store::swap`].
     pub fn open(config: &StoreConfig, environment: Environment) -> Result<Self, StoreError> {
+        config.check_listing_order()?;
         let backend = config.build_backend(TransportFactory::new(config)?)?;
         Ok(Self::from_backend(backend, config.block_cache_bytes, RequestSizes::default(), environment))
     }
@@ -103,13 +107,7 @@ impl Store {
         sizes: RequestSizes,
         environment: Environment,
     ) -> Self {
-        let backend = Backend {
-            client,
-            paginated_client: None,
-            prefix: String::new(),
-            has_seen_versioning: Arc::default(),
-        };
-        Self::from_backend(backend, block_cache_bytes, sizes, environment)
+        Self::from_backend(Backend::in_process(client), block_cache_bytes, sizes, environment)
     }
 
     pub(crate) fn from_backend(
@@ -118,7 +116,17 @@ impl Store {
         sizes: RequestSizes,
         environment: Environment,
     ) -> Self {
-        let scheduler = Scheduler::new(environment.clone());
+        Self::with_telemetry(backend, block_cache_bytes, sizes, environment, Telemetry::new())
+    }
+
+    pub(crate) fn with_telemetry(
+        backend: Backend,
+        block_cache_bytes: u64,
+        sizes: RequestSizes,
+        environment: Environment,
+        telemetry: Telemetry,
+    ) -> Self {
+        let scheduler = Scheduler::new(environment.clone(), telemetry);
         let range_cache = RangeCache::new(block_cache_bytes);
         Self(Arc::new(StoreState {
             backend,
@@ -129,7 +137,18 @@ impl Store {
             failed_transfer: Mutex::default(),
             warming_window: WarmingWindow::new(),
             removes_trailing_dots: AtomicBool::new(false),
+            mirror: OnceLock::new(),
         }))
+    }
+
+    /// Gives this store and its clones the record mirror, unless they have one. Call it before a node starts.
+    pub fn attach_mirror(&self, mirror: RecordMirror) {
+        self.0.mirror.get_or_init(|| Arc::new(mirror));
+    }
+
+    /// Returns the mirror of [`Store::attach_mirror`].
+    pub fn get_mirror(&self) -> Option<&Arc<RecordMirror>> {
+        self.0.mirror.get()
     }
 
     /// Returns the environment that the store was created with.

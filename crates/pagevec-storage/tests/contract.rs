@@ -9,8 +9,8 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use pagevec_storage::Priority::{Background, Head, Query};
 use pagevec_storage::{
-    Credentials, Environment, ObjectVersion, S3Settings, Store, StoreConfig, StoreError, SwapOutcome,
-    retry_on_corruption, seal, unseal,
+    Credentials, Environment, ObjectVersion, RecordMirror, S3Settings, Store, StoreConfig, StoreError,
+    SwapOutcome, retry_on_corruption, seal, unseal,
 };
 use pagevec_store::{ShardOptions, StoreOptions, TestStore};
 
@@ -247,4 +247,25 @@ async fn transfer_probe_succeeds_although_a_concurrent_one_deletes_its_object() 
         store.delete(vec!["probe".to_owned()]).await.unwrap();
     };
     assert!(tokio::join!(biased; store.probe_transfer("probe", 1000), deletion).0);
+}
+
+#[tokio::test]
+async fn directory_bucket_serves_as_a_mirror_with_sessions_and_unordered_listings() {
+    const BUCKET: &str = "records--use1-az4--x-s3";
+    let server = TestStore::start(StoreOptions { bucket: BUCKET.into(), ..StoreOptions::default() }).unwrap();
+    let credentials = Credentials::from_keys("test", "test");
+    let config =
+        StoreConfig::new(format!("s3://{BUCKET}/contract"), Some(server.get_endpoint()), credentials);
+    let store = RecordMirror::open(&config, Environment::system(1)).unwrap().store;
+    check_reads(&store).await;
+    let keys = Vec::from_iter((0..1100).map(|index| format!("unordered/{index:04}")));
+    store.put_empty_objects(keys.clone(), Background).await.unwrap();
+    let mut listed_keys = list_keys(&store, "unordered", None, None).await;
+    assert!(!listed_keys.is_sorted());
+    listed_keys.sort();
+    assert_eq!(listed_keys, keys);
+    let error = store.list("unordered", Some(&keys[0]), None, Background).await.unwrap_err();
+    assert!(error.to_string().contains("does not support start-after"), "{error}");
+    store.delete(keys).await.unwrap();
+    assert_eq!(list_keys(&store, "unordered", None, None).await, [""; 0]);
 }

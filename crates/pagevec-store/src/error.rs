@@ -11,12 +11,14 @@ pub(crate) enum ErrorCode {
     AccessDenied,
     ConditionalRequestConflict,
     EntityTooSmall,
+    ExpiredToken,
     IncompleteBody,
     InternalError,
     InvalidArgument,
     InvalidPart,
     InvalidPartOrder,
     InvalidRange,
+    InvalidRequest,
     MalformedXML,
     NoSuchBucket,
     NoSuchKey,
@@ -31,10 +33,12 @@ impl ErrorCode {
     pub(crate) fn get_status(self) -> StatusCode {
         match self {
             Self::EntityTooSmall
+            | Self::ExpiredToken
             | Self::IncompleteBody
             | Self::InvalidArgument
             | Self::InvalidPart
             | Self::InvalidPartOrder
+            | Self::InvalidRequest
             | Self::MalformedXML => StatusCode::BAD_REQUEST,
             Self::AccessDenied => StatusCode::FORBIDDEN,
             Self::NoSuchBucket | Self::NoSuchKey | Self::NoSuchUpload => StatusCode::NOT_FOUND,

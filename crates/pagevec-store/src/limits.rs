@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use crate::partitions::{Demand, PartitionPlan, add_demand};
-use crate::settings::{Access, Settings};
+use crate::settings::{Access, Profile, Settings};
 use crate::stats::get_prefix;
 
 /// An idle partition admits a burst of this duration's worth of requests.
@@ -59,7 +59,8 @@ impl Limiter {
         now: Instant,
     ) -> bool {
         let Some(limit) = settings.get_limit(access) else { return true };
-        let prefix = get_prefix(key);
+        // The limits of a directory bucket apply to all of its keys together.
+        let prefix = if settings.profile == Profile::Express { "" } else { get_prefix(key) };
         add_demand(&mut self.request_counts, prefix, Access::ALL.map(|other| f64::from(other == access)));
 
         let partition = self.plan.split_points.find_partition(settings, prefix);
@@ -95,7 +96,6 @@ impl Limiter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Profile;
     use crate::partitions::{DemandReport, Partitioner, compute_report_interval};
 
     /// Offers each `(shard_index, key, reads per millisecond)` on a simulated clock and returns the admitted
@@ -132,6 +132,13 @@ mod tests {
         let load = [(0, "a/1".into(), 10), (0, "a/2".into(), 10), (0, "b/1".into(), 2)];
         let admitted_counts = simulate_reads(&Settings::new(Profile::Brief), &load, 2);
         assert!(admitted_counts[1].abs_diff(5_500 + 2_000) <= 2, "{admitted_counts:?}");
+    }
+
+    #[test]
+    fn all_prefixes_share_the_limit_of_the_express_profile() {
+        let load = [(0, "a/1".into(), 200), (0, "b/1".into(), 200)];
+        let admitted_counts = simulate_reads(&Settings::new(Profile::Express), &load, 2);
+        assert!(admitted_counts[1].abs_diff(200_000) <= 2, "{admitted_counts:?}");
     }
 
     #[test]

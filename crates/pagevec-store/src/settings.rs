@@ -13,11 +13,14 @@ const TAIL_LATENCY: Range<Duration> = Duration::from_millis(200)..Duration::from
 const TAIL_PROBABILITY: f64 = 0.01;
 /// The median and the 99th percentile in milliseconds, by [`Access`]. `docs/test-store.md` has the sources.
 const S3_LATENCY_MS: [(f64, f64); 2] = [(26.0, 100.0), (30.0, 200.0)];
+/// Likewise for S3 Express One Zone.
+const EXPRESS_LATENCY_MS: [(f64, f64); 2] = [(4.0, 9.0), (6.0, 15.0)];
 /// The 99th percentile of the standard normal distribution.
 const NORMAL_P99: f64 = 2.326;
 const TRANSFER_BYTES_PER_SECOND: f64 = 90e6;
-const PREFIX_READ_LIMIT: u32 = 5_500;
-const PREFIX_WRITE_LIMIT: u32 = 3_500;
+/// Requests per second, by [`Access`].
+const PREFIX_LIMITS: [u32; 2] = [5_500, 3_500];
+const DIRECTORY_BUCKET_LIMITS: [u32; 2] = [200_000, 100_000];
 
 /// The latency distribution and the default rate limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -29,6 +32,8 @@ pub enum Profile {
     Tail,
     /// As `brief`, with log-normal latency: median and p99 of 26 and 100 ms for reads, 30 and 200 ms for writes
     S3,
+    /// S3 Express One Zone: median and p99 of 4 and 9 ms for reads, 200,000 reads/s per bucket, unordered listings
+    Express,
     /// No delay and no limit
     Instant,
 }
@@ -42,8 +47,9 @@ impl Profile {
                 rand::random_range(LATENCY) + rand::random_range(TAIL_LATENCY)
             }
             Self::Brief | Self::Tail => rand::random_range(LATENCY),
-            Self::S3 => {
-                let (median_ms, p99_ms) = S3_LATENCY_MS[access as usize];
+            Self::S3 | Self::Express => {
+                let percentiles = if self == Self::S3 { S3_LATENCY_MS } else { EXPRESS_LATENCY_MS };
+                let (median_ms, p99_ms) = percentiles[access as usize];
                 let distribution = LogNormal::new(median_ms.ln(), (p99_ms / median_ms).ln() / NORMAL_P99)
                     .expect("the percentiles are finite");
                 Duration::from_secs_f64(distribution.sample(&mut rand::rng()) / 1000.0)
@@ -54,7 +60,7 @@ impl Profile {
     pub(crate) fn compute_transfer_time(self, byte_count: u64) -> Duration {
         match self {
             Self::Instant => Duration::ZERO,
-            Self::Brief | Self::Tail | Self::S3 => {
+            Self::Brief | Self::Tail | Self::S3 | Self::Express => {
                 Duration::from_secs_f64(byte_count as f64 / TRANSFER_BYTES_PER_SECOND)
             }
         }
@@ -167,11 +173,13 @@ impl Settings {
 
     /// Returns the requests per second that one partition allows, or `None` if unlimited.
     pub(crate) fn get_limit(&self, access: Access) -> Option<f64> {
-        let (configured_limit, profile_limit) = match access {
-            Access::Read => (self.prefix_read_limit, PREFIX_READ_LIMIT),
-            Access::Write => (self.prefix_write_limit, PREFIX_WRITE_LIMIT),
+        let configured_limit = [self.prefix_read_limit, self.prefix_write_limit][access as usize];
+        let profile_limits = match self.profile {
+            Profile::Instant => None,
+            Profile::Express => Some(DIRECTORY_BUCKET_LIMITS),
+            Profile::Brief | Profile::Tail | Profile::S3 => Some(PREFIX_LIMITS),
         };
-        configured_limit.or((self.profile != Profile::Instant).then_some(profile_limit)).map(f64::from)
+        configured_limit.or(profile_limits.map(|limits| limits[access as usize])).map(f64::from)
     }
 
     pub(crate) fn get_outage(&self, key: &str) -> Outage {

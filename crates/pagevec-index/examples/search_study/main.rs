@@ -62,6 +62,9 @@ struct Arguments {
     basis_row_count: usize,
     #[arg(long, default_value_t = LayoutOptions::default().copy_count)]
     copy_count: usize,
+    /// Builds runs for a record mirror, which are read by single records.
+    #[arg(long)]
+    mirrored: bool,
     #[arg(long, default_value_t = LayoutOptions::default().segment_row_count)]
     segment_row_count: usize,
     #[arg(long, default_value_t = LayoutOptions::default().group_row_count)]
@@ -135,7 +138,13 @@ fn build_index(arguments: &Arguments, dataset: &Dataset) -> Result<MemoryIndex> 
     let metric = if arguments.euclidean { Metric::EuclideanSquared } else { Metric::Cosine };
     let sample = &dataset.rows[..dataset.rows.len().min(arguments.basis_row_count * dataset.dimension)];
     let basis = (!sample.is_empty()).then(|| Arc::new(Basis::train(sample, dataset.dimension, metric)));
-    let options = RunOptions { code_bits: arguments.code_bits, basis, layout, ..RunOptions::default() };
+    let options = RunOptions {
+        code_bits: arguments.code_bits,
+        basis,
+        layout,
+        is_mirrored: arguments.mirrored,
+        ..RunOptions::default()
+    };
     let (dimension, row_count) = (dataset.dimension, arguments.row_count as usize);
     let mut index = MemoryIndex::new(metric, dimension);
     let (mut start, mut memory_bytes, mut stored_bytes) = (0, 0, 0);

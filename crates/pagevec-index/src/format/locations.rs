@@ -14,7 +14,7 @@ pub(crate) type Addresses = SmallVec<[u32; 8]>;
 const CHECKPOINT_ROW_COUNT: usize = 32;
 
 /// Maps 32-bit record addresses to bytes: the high bits are the part, the low bits an offset in units.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RecordSpace {
     pub artifact_id: u128,
     /// A unit is `1 << unit_shift` bytes. Records are padded to whole units.
@@ -24,6 +24,9 @@ pub(crate) struct RecordSpace {
     /// The byte offset of address 0 in its part: the length of a log object's index section.
     #[serde(skip)]
     pub base_offset: u64,
+    /// See [`RunInfo::is_mirrored`](super::RunInfo::is_mirrored). Only the space of a top has it.
+    #[serde(skip)]
+    pub is_mirrored: bool,
 }
 
 impl RecordSpace {

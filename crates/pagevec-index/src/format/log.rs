@@ -80,7 +80,8 @@ pub fn write_log(
     }
     let record_bytes = u64::from(addresses[rows.len()]) << UNIT_SHIFT;
 
-    let mut space = RecordSpace { artifact_id: id, unit_shift: UNIT_SHIFT, offset_bits: 32, base_offset: 0 };
+    let mut space =
+        RecordSpace { artifact_id: id, unit_shift: UNIT_SHIFT, offset_bits: 32, ..RecordSpace::default() };
     let mut block_offsets = vec![0];
     for block in &blocks {
         block_offsets.push(block_offsets[block_offsets.len() - 1] + block.len() as u32);

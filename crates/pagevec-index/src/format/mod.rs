@@ -50,7 +50,7 @@ pub(crate) use paged_ids::IdLimit;
 pub use pagevec_vector::{Basis, CodeWidth};
 pub(crate) use quantized_rows::QuantizedRows;
 pub(crate) use record::read_records;
-pub use record::{decode_primary_rows, decode_rows, verify_records};
+pub use record::{decode_primary_rows, decode_rows, verify_checksums, verify_records};
 pub use run_writer::{RunInfo, RunOptions, RunParts, stream_run, write_run};
 pub use section::SectionPage;
 pub(crate) use section::{PageList, SectionDirectory, SectionKind};

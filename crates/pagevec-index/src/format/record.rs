@@ -121,6 +121,15 @@ pub fn verify_records(extent: &Extent, bytes: &[u8], dimension: usize) -> Result
     read_records(extent, bytes, dimension, |_| Ok(()))
 }
 
+/// Verifies the checksums in a range of whole records of any dimension.
+pub fn verify_checksums(extent: &Extent, bytes: &[u8]) -> Result<(), FormatError> {
+    let mut offset = 0;
+    while offset < extent.length {
+        offset += read_frame(extent, bytes, offset as usize)?.extent.length;
+    }
+    Ok(())
+}
+
 /// Decodes every record in a range of whole records. Returns the position of each row, and the rows.
 pub fn decode_rows(
     extent: &Extent,

@@ -57,6 +57,9 @@ pub struct RunOptions {
     #[serde(default)]
     pub text_indexes: TextIndexes,
     pub key_pages: KeyPageOptions,
+    /// See [`RunInfo::is_mirrored`].
+    #[serde(default)]
+    pub is_mirrored: bool,
 }
 
 impl Default for RunOptions {
@@ -72,6 +75,7 @@ impl Default for RunOptions {
             unfilterable_names: BTreeSet::new(),
             text_indexes: TextIndexes::new(),
             key_pages: KeyPageOptions::default(),
+            is_mirrored: false,
         }
     }
 }
@@ -120,6 +124,10 @@ pub struct RunInfo {
     /// The text indexes that each segment has.
     #[serde(default, skip_serializing_if = "TextIndexes::is_empty")]
     pub text_indexes: TextIndexes,
+    /// Whether the record parts belong in the record mirror, and searches read single records of them. Answers depend
+    /// on this field, but not on the mirror.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_mirrored: bool,
 }
 
 impl RunInfo {
@@ -291,6 +299,7 @@ pub async fn stream_run<F: Future<Output = ()>>(
         basis_duplicate_count: 0,
         basis_version: 0,
         text_indexes: options.text_indexes.clone(),
+        is_mirrored: options.is_mirrored,
     }
 }
 
@@ -348,7 +357,7 @@ impl<'a> RunWriter<'a> {
         let mut writer = Self {
             rows,
             layout,
-            space: RecordSpace { artifact_id, unit_shift: 0, offset_bits: 0, base_offset: 0 },
+            space: RecordSpace { artifact_id, ..RecordSpace::default() },
             record_bytes: Vec::new(),
             record_addresses: Vec::new(),
             row_addresses: vec![Addresses::new(); rows.len()],

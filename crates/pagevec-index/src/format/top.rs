@@ -101,6 +101,12 @@ impl RunTop {
         self
     }
 
+    /// Applies [`RunInfo::is_mirrored`](super::RunInfo::is_mirrored) to a freshly decoded top.
+    pub fn with_mirrored_records(mut self, is_mirrored: bool) -> Self {
+        self.space.is_mirrored = is_mirrored;
+        self
+    }
+
     /// Turns the top into that of another run, of which only the routing can be measured. `cells` are the rotated
     /// centroids of that run and of each of its segments.
     #[cfg(feature = "test-support")]

@@ -46,6 +46,7 @@ pub(super) struct StepRow {
     pub key: RowKey,
     pub estimate: RowEstimate,
     pub is_in_log: bool,
+    pub is_mirrored: bool,
     /// Each of these has the row.
     pub records: SmallVec<[Extent; 4]>,
     /// The first step that reads the row, or `usize::MAX`.
@@ -57,7 +58,14 @@ impl StepRow {
         let Candidate { key, estimate, unit_count, addresses, .. } = candidate;
         let space = context.get_space(key.0);
         let records = addresses.iter().map(|&address| space.get_extent(address, unit_count)).collect();
-        Self { key, estimate, is_in_log: space.is_log(), records, read_step: usize::MAX }
+        Self {
+            key,
+            estimate,
+            is_in_log: space.is_log(),
+            is_mirrored: space.is_mirrored,
+            records,
+            read_step: usize::MAX,
+        }
     }
 }
 

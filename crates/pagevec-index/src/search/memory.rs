@@ -101,7 +101,8 @@ impl MemoryIndex {
             _ = parts.lock().expect("no writer panics").insert((id, part), bytes.into())
         };
         let info = write_run(id, rows, self.view.get_metric(), options, &store_part);
-        let mut top = RunTop::decode(&info.top, self.get_bytes(&info.top)?)?;
+        let mut top =
+            RunTop::decode(&info.top, self.get_bytes(&info.top)?)?.with_mirrored_records(info.is_mirrored);
         if let Some(basis_info) = top.get_basis_info() {
             top.set_basis(Arc::new(basis_info.decode_basis(self.get_bytes(&basis_info.page)?)?))?;
         }

@@ -83,6 +83,10 @@ pub struct SearchParameters {
     pub bytes_per_read: f32,
     /// The longest range that merges records.
     pub max_range_bytes: u32,
+    /// The cost of a read of a mirrored run, as a fraction of `read_cost`.
+    pub mirror_cost_fraction: f32,
+    /// The longest range that merges records of such a run. See `journal/record-mirror.md`.
+    pub max_mirror_range_bytes: u32,
     /// Reads continue, whatever they cost, until at most this share of the neighbors is expected to be unread.
     pub max_miss_share: f32,
     /// A further read round must promise at least this share of new neighbors.
@@ -131,6 +135,8 @@ impl SearchParameters {
             read_cost: (0.3 * tolerance).min(0.4),
             bytes_per_read: 2e6,
             max_range_bytes: 1_000_000,
+            mirror_cost_fraction: 0.2,
+            max_mirror_range_bytes: 32_000,
             max_miss_share: (0.04 * tolerance).min(0.1),
             min_hop_share: (0.3 * tolerance).min(0.4),
             max_copy_radius: 0.0,

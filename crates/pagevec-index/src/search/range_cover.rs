@@ -22,10 +22,39 @@ pub(super) fn remove_nested_ranges(ranges: &mut Vec<Extent>) {
     ranges.dedup_by(|range, previous| previous.contains(range));
 }
 
-/// A weighted set cover of items by ranges. An item is a row with its records, or a range that is read anyway.
+/// How the bucket that serves an item is read.
+#[derive(Clone, Copy)]
+pub(super) struct ReadProfile {
+    /// The cost of a read, as a fraction of [`SearchParameters::read_cost`]. It divides the value of a range, so that
+    /// the gains of all ranges are comparable.
+    pub cost_fraction: f32,
+    max_range_bytes: u32,
+}
+
+impl ReadProfile {
+    pub fn new(is_mirrored: bool, parameters: &SearchParameters) -> Self {
+        match is_mirrored {
+            false => Self { cost_fraction: 1.0, max_range_bytes: parameters.max_range_bytes },
+            true => Self {
+                cost_fraction: parameters.mirror_cost_fraction,
+                max_range_bytes: parameters.max_mirror_range_bytes,
+            },
+        }
+    }
+}
+
+/// A row with its records, or a range that is read anyway.
+pub(super) struct CoverItem<'a> {
+    pub value: f32,
+    pub extents: &'a [Extent],
+    pub profile: ReadProfile,
+}
+
+/// A weighted set cover of items by ranges.
 pub(super) struct RangeCover {
     byte_cost: f32,
-    max_range_bytes: u64,
+    /// That of each item.
+    profiles: Vec<ReadProfile>,
     /// Each extent of each item, in storage order.
     locations: Vec<(Extent, usize)>,
     /// The value of each item in expected neighbors, or 0 once it is covered.
@@ -38,21 +67,19 @@ pub(super) struct RangeCover {
 }
 
 impl RangeCover {
-    /// Takes the value and the extents of each item. `byte_cost` is in the unit of the values.
-    pub fn new<'a>(
-        items: impl Iterator<Item = (f32, &'a [Extent])>,
-        byte_cost: f32,
-        parameters: &SearchParameters,
-    ) -> Self {
+    /// `byte_cost` is in the unit of the values.
+    pub fn new<'a>(items: impl Iterator<Item = CoverItem<'a>>, byte_cost: f32) -> Self {
         let (mut locations, mut values) = (Vec::new(), Vec::new());
-        for (item, (value, extents)) in items.enumerate() {
+        let mut profiles = Vec::new();
+        for (item, CoverItem { value, extents, profile }) in items.enumerate() {
             locations.extend(extents.iter().map(|&extent| (extent, item)));
             values.push(value);
+            profiles.push(profile);
         }
         locations.sort_unstable();
-        let (max_range_bytes, visits) = (parameters.max_range_bytes.into(), vec![0; values.len()]);
+        let visits = vec![0; values.len()];
         let mut cover =
-            Self { byte_cost, max_range_bytes, locations, values, visits, visit_count: 0, queue: [].into() };
+            Self { byte_cost, profiles, locations, values, visits, visit_count: 0, queue: [].into() };
         // Ranges with many locations hardly differ from their neighbors, so only some are evaluated. The others rank last.
         let (mut keys, mut first) = (vec![i32::MIN; cover.locations.len()], 0);
         while first < keys.len() {
@@ -89,15 +116,16 @@ impl RangeCover {
     /// Returns the best value net of bytes of a range that starts at location `first`, and its last location.
     fn find_best_range(&mut self, first: usize) -> (f32, usize) {
         self.visit_count += 1;
-        let start = self.locations[first].0;
-        let window = Extent { length: self.max_range_bytes.max(start.length), ..start };
+        let (start, first_item) = self.locations[first];
+        let ReadProfile { cost_fraction, max_range_bytes } = self.profiles[first_item];
+        let window = Extent { length: start.length.max(max_range_bytes.into()), ..start };
         let (mut value, mut best) = (0.0, (f32::NEG_INFINITY, first));
         let locations = self.locations[first..].iter().take_while(|(extent, _)| window.contains(extent));
         for (last, &(extent, item)) in (first..).zip(locations) {
             if std::mem::replace(&mut self.visits[item], self.visit_count) != self.visit_count {
                 value += self.values[item];
             }
-            let gain = value - self.byte_cost * (extent.get_end() - start.offset) as f32;
+            let gain = value / cost_fraction - self.byte_cost * (extent.get_end() - start.offset) as f32;
             best = if gain > best.0 { (gain, last) } else { best };
         }
         best

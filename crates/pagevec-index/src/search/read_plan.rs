@@ -1,12 +1,14 @@
 //! Which candidates each step reads. A step's ranges contain those of the step before.
 
+use rustc_hash::FxHashSet;
+
 use super::SearchParameters;
 use super::candidates::StepRow;
 use super::error_model::compute_probability;
 use super::math::get_sort_key;
 use super::parameters::MAX_ERROR_MULTIPLE;
 use super::pool::{Boundary, RowEstimate};
-use super::range_cover::{RangeCover, find_range, remove_nested_ranges};
+use super::range_cover::{CoverItem, RangeCover, ReadProfile, find_range, remove_nested_ranges};
 use super::steps::{find_step, get_step_width};
 use crate::Extent;
 
@@ -50,11 +52,20 @@ impl ReadPlan {
         // Without dearer bytes, a wide search would read most of the rows near the query several times over.
         let byte_factor = width as f32 / get_step_width(0) as f32 / compute_crowding(self.rows.len(), width);
         let byte_cost = byte_factor.sqrt() * parameters.read_cost / parameters.bytes_per_read;
+        let mirrored_rows = self.rows.iter().filter(|row| row.is_mirrored && row.read_step != usize::MAX);
+        let mirrored_ids = FxHashSet::from_iter(mirrored_rows.map(|row| row.records[0].artifact_id));
         // An old range is worth what it costs, so a range that contains it pays only for the added bytes.
-        let get_cost = |range: &Extent| parameters.read_cost + byte_cost * range.length as f32;
-        let old_items = self.ranges.iter().map(|range| (get_cost(range), std::slice::from_ref(range)));
-        let new_items = unread.iter().map(|&index| (probabilities[index], &self.rows[index].records[..]));
-        let mut cover = RangeCover::new(old_items.chain(new_items), byte_cost, parameters);
+        let old_items = self.ranges.iter().map(|range| {
+            let profile = ReadProfile::new(mirrored_ids.contains(&range.artifact_id), parameters);
+            let value = profile.cost_fraction * (parameters.read_cost + byte_cost * range.length as f32);
+            CoverItem { value, extents: std::slice::from_ref(range), profile }
+        });
+        let new_items = unread.iter().map(|&index| CoverItem {
+            value: probabilities[index],
+            extents: &self.rows[index].records,
+            profile: ReadProfile::new(self.rows[index].is_mirrored, parameters),
+        });
+        let mut cover = RangeCover::new(old_items.chain(new_items), byte_cost);
         let (mut miss_count, mut unread_count) =
             (cover.values[old_count..].iter().sum::<f32>(), unread.len());
         // The answer must be full even if the log masks every row that it may mask.

@@ -59,6 +59,28 @@ fn look_ahead_reaches_its_recall_in_one_round_of_few_reads() {
 }
 
 #[test]
+fn mirrored_runs_reach_the_same_recall_in_few_bytes() {
+    let queries = GENERATOR.generate_queries(200..400);
+    let mut model = Model { is_mirrored: true, ..Model::new(Metric::Cosine, DIMENSION) };
+    model.layout.copy_count = 0;
+    model.add_run(0, &GENERATOR.generate_rows(0..12_000));
+    let (recall, read_count) = model.measure_queries(&queries, &SearchRequest::default());
+    let search = |query| model.index.search(create_request(query, 10), DEFAULT_EFFORT).unwrap();
+    let byte_count = queries.chunks(DIMENSION).map(|query| search(query).read_bytes).sum::<u64>() / 200;
+    assert!(recall >= 0.97 && read_count <= 16.0, "recall {recall}, {read_count} reads");
+    assert!(byte_count <= 100_000, "byte_count is {byte_count}");
+
+    // A conversion has runs of both kinds, and a wide search extends the ranges of its earlier steps.
+    model.is_mirrored = false;
+    model.add_run(12_000, &GENERATOR.generate_rows(12_000..18_000));
+    for top_k in [10, 200] {
+        let template = SearchRequest { top_k, ..Default::default() };
+        let (recall, _) = model.measure_queries(&queries[..40 * DIMENSION], &template);
+        assert!(recall >= 0.97, "recall {recall} at top_k {top_k}");
+    }
+}
+
+#[test]
 fn a_row_in_a_sparse_run_is_found_by_its_own_vector() {
     // In 8 dimensions the nearest rows of the dense run leave a bound that no cell of the sparse run reaches.
     let mut model = Model::new(Metric::EuclideanSquared, 8);

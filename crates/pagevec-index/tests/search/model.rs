@@ -17,6 +17,7 @@ pub struct Model {
     pub rows: BTreeMap<u64, (Vec<f32>, Attributes)>,
     pub code_bits: u8,
     pub layout: LayoutOptions,
+    pub is_mirrored: bool,
     /// The basis option of the next run. If it is unset, that run trains a basis.
     pub basis: Option<Option<Arc<Basis>>>,
 }
@@ -46,6 +47,7 @@ impl Model {
             rows: BTreeMap::new(),
             code_bits: 2,
             layout,
+            is_mirrored: false,
             basis: None,
         }
     }
@@ -76,7 +78,13 @@ impl Model {
             .add_run(
                 &batch,
                 &[],
-                &RunOptions { code_bits: self.code_bits, basis, layout, ..RunOptions::default() },
+                &RunOptions {
+                    code_bits: self.code_bits,
+                    basis,
+                    layout,
+                    is_mirrored: self.is_mirrored,
+                    ..RunOptions::default()
+                },
             )
             .unwrap();
     }

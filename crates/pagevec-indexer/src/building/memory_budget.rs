@@ -10,6 +10,8 @@ const STEP_MEMORY_FRACTION: f64 = 0.7;
 pub const BUILD_MEMORY_FRACTION: f64 = 0.5;
 /// Fraction of an indexer's memory for one [`SelectBudget`].
 const SELECT_MEMORY_FRACTION: f64 = 0.125;
+/// Fraction of an indexer's memory for the parts that it copies to the record mirror.
+const MIRROR_MEMORY_FRACTION: f64 = 0.03;
 const MAX_TRANSFER_CONCURRENCY: u64 = 48;
 const MAX_TRANSFER_BYTES: u64 = 1 << 30;
 
@@ -19,6 +21,8 @@ pub struct MemoryBudget {
     step_memory: Arc<Semaphore>,
     /// The part of `step_memory` that is open to steps that are not urgent.
     background_memory: Arc<Semaphore>,
+    /// Separate from `step_memory`, so that a slow mirror delays no build, and a long build no copy.
+    mirror_memory: Arc<Semaphore>,
 }
 
 fn convert_to_kib(byte_count: u64, fraction: f64) -> u32 {
@@ -33,6 +37,7 @@ impl MemoryBudget {
             memory_bytes,
             step_memory: create_semaphore(STEP_MEMORY_FRACTION),
             background_memory: create_semaphore(BUILD_MEMORY_FRACTION),
+            mirror_memory: create_semaphore(MIRROR_MEMORY_FRACTION),
         }
     }
 
@@ -46,6 +51,13 @@ impl MemoryBudget {
             permits.push(permit.expect("the semaphore is never closed"));
         }
         permits
+    }
+
+    /// Waits until `byte_count` is free for a copy to the record mirror.
+    pub async fn reserve_mirror_memory(&self, byte_count: u64) -> SemaphorePermit<'_> {
+        let kib_count =
+            convert_to_kib(byte_count, 1.0).min(convert_to_kib(self.memory_bytes, MIRROR_MEMORY_FRACTION));
+        self.mirror_memory.acquire_many(kib_count).await.expect("the semaphore is never closed")
     }
 
     /// Returns the memory that one step may take.

@@ -222,7 +222,7 @@ impl RunBuilder {
             .map_or((0, 0, 0), |trained| (trained.row_count, trained.delete_count, trained.duplicate_count));
         let options = RunOptions {
             basis: trained.map(|trained| trained.basis),
-            ..self.choose_run_options(input, &capacity)
+            ..self.choose_run_options(input, &capacity, steps.artifacts.store.get_mirror().is_some())
         };
         Ok(BuildPlan {
             capacity,
@@ -243,12 +243,13 @@ impl RunBuilder {
     }
 
     /// Returns the options of all runs of a job. A run that is small for its region gets fewer copies.
-    fn choose_run_options(&self, input: &BuildInput, capacity: &Capacity) -> RunOptions {
+    fn choose_run_options(&self, input: &BuildInput, capacity: &Capacity, is_mirrored: bool) -> RunOptions {
         let layout = LayoutOptions {
             segment_row_count: capacity.segment_row_count,
             group_row_count: self.config.group_row_count,
             block_row_count: self.config.block_row_count,
-            copy_count: if input.allows_copies { self.config.copy_count } else { 0 },
+            // Copies save requests, which are cheap in a mirror, and take storage, which is not.
+            copy_count: if input.allows_copies && !is_mirrored { self.config.copy_count } else { 0 },
             ..LayoutOptions::default()
         };
         RunOptions {
@@ -259,6 +260,7 @@ impl RunBuilder {
             unfilterable_names: input.schema.list_unfilterable_names(),
             text_indexes: input.schema.list_text_indexes(),
             key_pages: self.config.key_pages,
+            is_mirrored,
             ..RunOptions::default()
         }
     }

@@ -62,6 +62,12 @@ pub struct GcPass {
     result: Result<Option<ListingStatistics>>,
 }
 
+impl GcPass {
+    pub fn has_listed_objects(&self) -> bool {
+        matches!(self.result, Ok(Some(_)))
+    }
+}
+
 /// The events that can have made garbage so far.
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Position {

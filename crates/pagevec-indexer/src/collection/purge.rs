@@ -7,6 +7,7 @@ use pagevec_catalog::ErasureProof;
 use pagevec_serving::state::{ConflictPolicy, Head, Manifest, list_committed_imports};
 
 use crate::collection::garbage_collector::GcSchedule;
+use crate::collection::mirror::MirrorSchedule;
 
 /// The progress of one term toward an [`ErasureProof`].
 #[derive(Default)]
@@ -29,6 +30,11 @@ enum Phase {
         first_clean_job_number: u32,
     },
     Collecting,
+    /// The main bucket has no purged row left that a copy could read.
+    ListingMirror {
+        listing_count: u64,
+        job_versions: Vec<(u64, u64)>,
+    },
 }
 
 /// Returns whether the last purge has no proof, or a job that has limited its proof has ended.
@@ -98,6 +104,7 @@ impl PurgeVerifier {
         oldest_running_job_number: Option<u32>,
         next_job_number: u32,
         gc_schedule: &mut GcSchedule,
+        mirror_schedule: &mut MirrorSchedule,
     ) -> Option<ErasureProof> {
         if self.attempt.is_none()
             && let Some(rewrite_version) = self.rewrite_version
@@ -128,12 +135,18 @@ impl PurgeVerifier {
             *phase = Phase::Collecting;
             gc_schedule.request_full_collection();
         }
-        let job_versions =
-            gc_schedule.get_collected_job_versions().filter(|_| matches!(phase, Phase::Collecting))?;
-        tracing::debug!(purged_version, "the artifacts with purged rows are collected");
-        self.attempt = None;
+        if let Phase::Collecting = phase {
+            let job_versions = gc_schedule.get_collected_job_versions()?.to_vec();
+            tracing::debug!(purged_version, "the artifacts with purged rows are collected");
+            *phase = Phase::ListingMirror { listing_count: mirror_schedule.request_listing(), job_versions };
+        }
+        let Phase::ListingMirror { listing_count, job_versions } = phase else { return None };
+        if !mirror_schedule.is_listing_complete(*listing_count) {
+            return None;
+        }
         let (blocking_job_ids, versions): (_, Vec<_>) =
             job_versions.iter().copied().filter(|&(_, version)| version < purged_version).unzip();
+        self.attempt = None;
         let erased_through_version = versions.into_iter().fold(purged_version, u64::min);
         Some(ErasureProof { purged_version, erased_through_version, blocking_job_ids })
     }

@@ -61,6 +61,8 @@ pub struct CompactionPolicy {
     pub max_conversion_count: usize,
     /// Whether the rows leave the root even while they fit into one run.
     pub has_partition_key: bool,
+    /// Whether new runs are built for a record mirror. A run that differs in this is converted.
+    pub has_mirror: bool,
     /// A run is rewritten at the latest when its oldest delete has this age.
     pub erasure_delay_ms: u64,
     /// A run with a delete up to this version is rewritten at once.
@@ -89,6 +91,7 @@ impl CompactionPolicy {
             max_segment_bytes: u64::MAX,
             max_conversion_count: 1,
             has_partition_key: false,
+            has_mirror: false,
             erasure_delay_ms: config.get_erasure_delay_ms(),
             purged_version: None,
             jitter_seed: Some(xxh3_64(namespace_name.as_bytes())),
@@ -289,6 +292,7 @@ impl Planner<'_> {
         run.info.has_older_format()
             || run.info.has_older_basis()
             || !run.info.has_text_indexes(self.backfilled_indexes)
+            || run.info.is_mirrored != self.policy.has_mirror
             || (run.info.memory_bytes.checked_div(segment_count) > Some(self.policy.max_segment_bytes)
                 && u64::from(run.row_count) / segment_count > 2 * self.capacity.segment_row_count as u64)
     }

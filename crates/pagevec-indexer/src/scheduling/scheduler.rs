@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::building::artifact_ids::get_job_number;
 use crate::building::run_builder::RunBuilder;
 use crate::collection::garbage_collector::{GcPass, GcSchedule, TermCause, find_listing_time};
+use crate::collection::mirror::{MirrorPass, MirrorRepair, MirrorSchedule};
 use crate::collection::purge::{PurgeVerifier, is_proof_due};
 use crate::jobs::{EndedJob, JobFactory, JobLauncher, JobServices, MaintenanceJob, create_job_kinds};
 use crate::publication::publisher::Publisher;
@@ -42,6 +43,8 @@ pub struct Scheduler {
     running_jobs: RunningJobs,
     gc_passes: JoinSet<GcPass>,
     gc_schedule: GcSchedule,
+    mirror_passes: JoinSet<MirrorPass>,
+    mirror_schedule: MirrorSchedule,
     purge_verifier: PurgeVerifier,
     flush_state: Arc<FlushState>,
     admission: FlushAdmission,
@@ -58,6 +61,7 @@ impl Scheduler {
         head: &Head,
         cause: TermCause,
         flush_state: Arc<FlushState>,
+        mirror_repair: Arc<MirrorRepair>,
         admission: FlushAdmission,
     ) -> Result<Self> {
         if head.schema.is_none() {
@@ -71,7 +75,10 @@ impl Scheduler {
             ..RunBuilder::clone(&services.run_builder)
         });
         Ok(Self {
-            policy: CompactionPolicy::new(&services.config, &term.namespace.name),
+            policy: CompactionPolicy {
+                has_mirror: term.catalog.store.get_mirror().is_some(),
+                ..CompactionPolicy::new(&services.config, &term.namespace.name)
+            },
             environment: term.catalog.store.get_environment().clone(),
             job_factory: JobFactory {
                 run_builder,
@@ -85,6 +92,8 @@ impl Scheduler {
             running_jobs: RunningJobs::new(term.catalog.store.get_environment().clone()),
             gc_passes: JoinSet::new(),
             gc_schedule: GcSchedule::new(&services.config, term.clone(), head, cause),
+            mirror_passes: JoinSet::new(),
+            mirror_schedule: MirrorSchedule::new(term.clone(), services.cluster.clone(), mirror_repair, head),
             purge_verifier: PurgeVerifier::default(),
             flush_state,
             admission,
@@ -112,7 +121,8 @@ impl Scheduler {
             tokio::select! {
                 biased;
                 Some(outcome) = self.running_jobs.join_next() => self.end_job(outcome.map_err(convert_join_error)?)?,
-                Some(pass) = self.gc_passes.join_next() => self.gc_schedule.end_pass(pass.map_err(convert_join_error)?),
+                Some(pass) = self.gc_passes.join_next() => self.end_gc_pass(pass.map_err(convert_join_error)?),
+                Some(pass) = self.mirror_passes.join_next() => self.mirror_schedule.end_pass(pass.map_err(convert_join_error)?),
                 () = self.admission.wait_for_permit() => {}
                 () = head_changed.notified() => {}
                 () = sleep_until(wake_time) => {}
@@ -174,9 +184,11 @@ impl Scheduler {
             self.running_jobs.get_oldest_number(),
             self.running_jobs.get_next_number(),
             &mut self.gc_schedule,
+            &mut self.mirror_schedule,
         ) {
             // The probe follows the deletions, because versioning can be enabled at any time.
-            let is_bucket_versioned = self.term.catalog.store.probe_versioning().await?;
+            let is_bucket_versioned =
+                self.term.catalog.store.probe_versioning().await? || self.mirror_schedule.is_versioned();
             let control = Control::RecordErasure { job_id: self.term.id, proof, is_bucket_versioned };
             self.term.commit_control(control).await?;
             return Ok(Some(now));
@@ -187,7 +199,8 @@ impl Scheduler {
             self.term.commit_control(Control::ExpireJob { job_id: job.id }).await?;
             return Ok(Some(now));
         }
-        if is_idle && !is_proof_due(&head) && self.gc_schedule.is_clean_at(head.version) {
+        let is_clean = self.gc_schedule.is_clean_at(head.version) && self.mirror_schedule.is_clean_at(&head);
+        if is_idle && !is_proof_due(&head) && is_clean {
             if self.gc_schedule.has_undecided_log() {
                 self.term.commit_control(Control::Advance).await?;
                 return Ok(Some(now));
@@ -196,7 +209,13 @@ impl Scheduler {
             return Ok(None);
         }
         self.start_gc_pass(&head, manifest, is_flush_pending);
-        let time_ms = self.gc_schedule.get_failure_ms();
+        if let Some(pass) =
+            self.mirror_schedule.start_pass(&head, snapshot.as_ref().map(|snapshot| &*snapshot.index))
+        {
+            self.mirror_passes.spawn(self.environment.bind_task(pass));
+        }
+        wake_times.extend(self.mirror_schedule.get_start_time(&head));
+        let time_ms = self.gc_schedule.get_failure_ms().or(self.mirror_schedule.get_failure_ms());
         if time_ms != head.collection_failure_ms {
             self.term
                 .commit_control(Control::RecordCollectionFailure { job_id: self.term.id, time_ms })
@@ -240,6 +259,14 @@ impl Scheduler {
             let pass = run_admitted(self.services.admission_queues.gc_passes.clone(), pass.boxed());
             self.gc_passes.spawn(self.environment.bind_task(pass));
         }
+    }
+
+    fn end_gc_pass(&mut self, pass: GcPass) {
+        // Whatever calls for a listing, such as a late upload or an erasure deadline, also concerns the mirror.
+        if pass.has_listed_objects() {
+            self.mirror_schedule.request_listing();
+        }
+        self.gc_schedule.end_pass(pass);
     }
 
     fn end_job(&mut self, JobOutcome { number, kind_index, duration, result }: JobOutcome) -> Result<()> {

@@ -20,8 +20,8 @@ use pagevec_cluster::{Cluster, Member, Role};
 use pagevec_error::{Error, ErrorCode, Result, catch_panic};
 use pagevec_serving::state::{Head, HeadPair, Manifest, list_committed_imports};
 use pagevec_serving::{
-    Control, LATE_SWAP_DELAY, Namespace, NamespaceRegistry, WAKE_TIMEOUT, Wake, check_namespace_name,
-    find_job_holder,
+    Control, LATE_SWAP_DELAY, Namespace, NamespaceRegistry, RepairMirror, WAKE_TIMEOUT, Wake,
+    check_namespace_name, find_job_holder,
 };
 use pagevec_storage::{Environment, Priority, StoreError};
 use parking_lot::Mutex;
@@ -29,6 +29,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::collection::garbage_collector::{TermCause, find_listing_time};
+use crate::collection::mirror::{MirrorRepair, is_mirror_adoption_due};
 use crate::collection::purge::is_proof_due;
 use crate::jobs::JobServices;
 use crate::placement::fleet_monitor::SETTLING_DELAY_DIVISOR;
@@ -57,6 +58,7 @@ pub struct SupervisorState {
     is_supervised: AtomicBool,
     changed: Notify,
     flush: Arc<FlushState>,
+    mirror_repair: Arc<MirrorRepair>,
     /// See [`Namespace::get_min_version`].
     min_version: AtomicU64,
     /// Whether a rollback of both the head and its copy before this node started is ruled out. Until then, a write
@@ -109,6 +111,17 @@ impl Supervisor {
             self.cluster.spawn(self.clone().supervise(request.namespace, state.clone()));
         }
         Ok(())
+    }
+
+    /// An indexer without a mirror ignores the request, because it could not repair anything.
+    pub fn request_mirror_repair(self: &Arc<Self>, request: RepairMirror) -> Result<()> {
+        let RepairMirror { namespace, damaged_parts } = request;
+        check_namespace_name(&namespace)?;
+        if self.catalog.store.get_mirror().is_none() {
+            return Ok(());
+        }
+        self.states.lock().entry(namespace.clone()).or_default().mirror_repair.add_request(damaged_parts);
+        self.wake_namespace(Wake { namespace, flush_version: 0 })
     }
 
     /// Ends the supervision of `name` and returns true, unless it has been woken meanwhile.
@@ -220,6 +233,8 @@ impl Supervisor {
             let due_ms = match head
                 .index
                 .is_some_and(|index| is_placement_due(&fleet, &namespace.name, index.placement))
+                || state.mirror_repair.is_requested()
+                || is_mirror_adoption_due(&self.catalog.store, &head)
                 || (head.version == 0 && self.has_failed_first_write(&namespace.name).await?)
             {
                 true => Some(0),
@@ -235,6 +250,8 @@ impl Supervisor {
             }
             if let Some(leader) = remote_leader {
                 drop(admission);
+                // Further queries report the same faults to that leader.
+                state.mirror_repair.take_request();
                 let flush_version = state.flush.requested_version.load(Ordering::SeqCst);
                 let request = Wake { namespace: namespace.name.clone(), flush_version };
                 let result = self.cluster.call(&leader, request, WAKE_TIMEOUT).await;
@@ -289,9 +306,16 @@ impl Supervisor {
             None if is_log_only && (head.version + 1..term.id).all(is_write) => TermCause::Writes,
             None => TermCause::OtherWork,
         };
-        let scheduler =
-            Scheduler::new(self.services.clone(), term, &first_head, cause, state.flush.clone(), admission)
-                .await?;
+        let scheduler = Scheduler::new(
+            self.services.clone(),
+            term,
+            &first_head,
+            cause,
+            state.flush.clone(),
+            state.mirror_repair.clone(),
+            admission,
+        )
+        .await?;
         if let Err(error) = scheduler.run_until_idle(&state.changed).await {
             // If another leader has completed a purge meanwhile, uploads of this term may have followed its listing.
             // Any control operation leads to another one.
@@ -446,6 +470,7 @@ impl Supervisor {
                 Ok(pair)
                     if pair.stored.head.maintenance_due_ms.is_none()
                         && !pair.is_copy_ahead()
+                        && !is_mirror_adoption_due(&self.catalog.store, &pair.stored.head)
                         && !is_proof_due(&pair.stored.head) => {}
                 // The supervisor retries an unreadable head, which must not keep the scan from the other namespaces.
                 Ok(_) | Err(StoreError::Corrupt { .. } | StoreError::UnsupportedFormat { .. }) => {

@@ -37,7 +37,8 @@ impl Term {
         namespace: Arc<Namespace>,
         leader_id: NodeId,
     ) -> Result<Self> {
-        let control = Control::BeginMaintenance { leader_id: leader_id.0 };
+        let has_mirror = catalog.store.get_mirror().is_some();
+        let control = Control::BeginMaintenance { leader_id: leader_id.0, has_mirror };
         let id = catalog.commit_client.commit_control(&namespace, control).await?.version;
         Ok(Self { catalog, namespace, id })
     }

@@ -10,7 +10,7 @@ use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use pagevec_cluster::MemoryNetwork;
 use pagevec_node::{IndexerConfig, Limits, Node, NodeConfig, Role, Scope};
-use pagevec_storage::{Environment, FORMAT_VERSION, Priority, Store};
+use pagevec_storage::{Environment, FORMAT_VERSION, Priority, RecordMirror, Store};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use walkdir::WalkDir;
@@ -40,6 +40,8 @@ pub struct Deployment {
     pub clock_offset_ms: i64,
     /// The limits of the nodes that start later.
     pub limits: Limits,
+    /// Whether the nodes that start later have a record mirror, which shares the bucket.
+    pub has_mirror: bool,
     /// In the order in which the nodes started.
     pub node_environments: Mutex<Vec<Environment>>,
 }
@@ -56,6 +58,7 @@ impl Deployment {
             environment,
             clock_offset_ms: 0,
             limits: Limits::default(),
+            has_mirror: false,
             node_environments: Mutex::default(),
         }
     }
@@ -138,6 +141,9 @@ impl Deployment {
         environment.set_clock_offset_ms(self.clock_offset_ms);
         self.node_environments.lock().push(environment.clone());
         let store = Store::new(self.bucket.clone(), environment.clone());
+        if self.has_mirror {
+            store.attach_mirror(RecordMirror::new(self.bucket.clone(), "mirror".into(), environment.clone()));
+        }
         Node::start(config, store, environment, self.network.bind(&address)).await.unwrap()
     }
 }

@@ -13,6 +13,7 @@ mod generator;
 mod head_copies;
 mod interrupted_work;
 mod log_uploads;
+mod mirror;
 mod open_jobs;
 mod overlays;
 mod rows;

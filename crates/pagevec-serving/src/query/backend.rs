@@ -107,13 +107,15 @@ impl ReadSet {
 
     /// Reads `extents` in parallel.
     pub async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
-        self.read_verified(extents, |_, _| Ok(())).await
+        self.read_verified(extents, None, |_, _| Ok(())).await
     }
 
-    /// Like [`Self::read`], but repeats the read of each extent whose bytes `verify` finds corrupt.
+    /// Like [`Self::read`], but repeats the read of each extent whose bytes `verify` finds corrupt. Extents of the runs of
+    /// `record_runs` must be whole records.
     pub(super) async fn read_verified(
         &self,
         extents: Vec<Extent>,
+        record_runs: Option<&RunSet>,
         verify: impl Fn(&Extent, &[u8]) -> Result<()> + Clone + Send + Sync + 'static,
     ) -> Result<Vec<Bytes>> {
         let quota = self.quota.clone();
@@ -121,16 +123,17 @@ impl ReadSet {
             verify(extent, &bytes)?;
             quota.charge_bytes(bytes.len()).map(|()| bytes)
         };
-        self.read_round(&self.plain_reads, extents, |&extent| extent, false, retain).await
+        self.read_round(&self.plain_reads, extents, |&extent| extent, record_runs, false, retain).await
     }
 
     /// Reads the extents of `keys` in parallel, and passes each range to `decode` when it arrives: on a compute thread if
-    /// that `is_costly`.
+    /// that `is_costly`. Extents of the mirrored runs of `record_runs` are read from the record mirror.
     async fn read_round<K: Clone + Eq + Hash + Send + 'static, T: Clone + Send + Sync + 'static>(
         &self,
         reads: &ReadMemo<K, T>,
         keys: Vec<K>,
         get_extent: fn(&K) -> Extent,
+        record_runs: Option<&RunSet>,
         is_costly: bool,
         decode: impl FnOnce(&K, Bytes) -> Result<T> + Clone + Send + Sync + 'static,
     ) -> Result<Vec<T>> {
@@ -152,7 +155,10 @@ impl ReadSet {
         let create_read = |key: &K| {
             let (extent, key) = (get_extent(key), key.clone());
             let (artifacts, decode) = (self.artifacts.clone(), decode.clone());
-            let mut shared_read = ticket.as_ref().map(|ticket| ticket.request_extent(extent));
+            let is_mirrored = record_runs.is_some_and(|runs| runs.is_mirrored(extent.artifact_id));
+            // A shared round saves requests at the cost of bytes, which does not pay at the prices of a mirror.
+            let mut shared_read =
+                ticket.as_ref().filter(|_| !is_mirrored).map(|ticket| ticket.request_extent(extent));
             let (read_count, read_bytes) = &mut *self.read_totals.lock();
             *read_count += 1;
             *read_bytes += extent.length;
@@ -160,8 +166,11 @@ impl ReadSet {
                 let (shared_read, artifacts) = (shared_read.take(), artifacts.clone());
                 let (key, decode) = (key.clone(), decode.clone());
                 async move {
-                    let bytes =
-                        if let Some(read) = shared_read { read.await } else { artifacts.read(extent).await };
+                    let bytes = match shared_read {
+                        Some(read) => read.await,
+                        None if is_mirrored => Box::pin(artifacts.read_mirrored(extent)).await,
+                        None => artifacts.read(extent).await,
+                    };
                     let decode = move || decode(&key, bytes?);
                     if is_costly {
                         artifacts.store.get_environment().compute_heavy(decode).await
@@ -249,7 +258,9 @@ impl SearchBackend for Backend<'_> {
             )?;
             Ok(range)
         };
-        self.reads.read_round(&scored_reads, reads, |read| read.extent, is_costly, score).await
+        self.reads
+            .read_round(&scored_reads, reads, |read| read.extent, Some(self.run_set), is_costly, score)
+            .await
     }
 
     async fn load_pages(&self, extents: Vec<Extent>) -> Result<Vec<Arc<SectionPage>>> {

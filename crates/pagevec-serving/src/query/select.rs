@@ -16,7 +16,7 @@ use super::shared_round::merge_extents;
 use super::stages::{Stage, enter_stage};
 use crate::memory_pool::MemoryClass;
 use crate::namespace::Namespace;
-use crate::segments::{RunSelection, RunState, SegmentClient};
+use crate::segments::{RunSelection, RunSet, RunState, SegmentClient};
 use crate::versions::LoadedVersion;
 
 /// The first round of [`QueryService::select_any_rows`] returns at most this fraction of its `limit`.
@@ -172,7 +172,7 @@ pub async fn read_current_rows(
 ) -> Result<RowBatch> {
     let locations = Vec::from_iter(matches.iter().map(SelectMatch::get_location));
     let (mut rows, patches) = futures::try_join!(
-        read_matches(reads, matches, version.get_schema().dimension),
+        read_matches(reads, Some(&version.index.run_set), matches, version.get_schema().dimension),
         segment_client.find_overlay_patches(&version.index.run_set, &locations),
     )?;
     for (row_index, patch) in patches {
@@ -183,8 +183,14 @@ pub async fn read_current_rows(
     Ok(rows)
 }
 
-/// Reads the records of `matches`, in the same order, in one round. They lack all patches.
-pub async fn read_matches(reads: &ReadSet, matches: &[SelectMatch], dimension: usize) -> Result<RowBatch> {
+/// Reads the records of `matches`, in the same order, in one round. They lack all patches. Only those of the runs of
+/// `run_set` can come from the record mirror.
+pub async fn read_matches(
+    reads: &ReadSet,
+    run_set: Option<&RunSet>,
+    matches: &[SelectMatch],
+    dimension: usize,
+) -> Result<RowBatch> {
     let (ranges, range_indexes) = merge_extents(&Vec::from_iter(matches.iter().map(|found| found.record)));
     let mut records_by_range = FxHashMap::<Extent, Vec<Extent>>::default();
     for (found, &range_index) in matches.iter().zip(&range_indexes) {
@@ -197,7 +203,7 @@ pub async fn read_matches(reads: &ReadSet, matches: &[SelectMatch], dimension: u
         }
         Ok(())
     };
-    let buffers = reads.read_verified(ranges.clone(), verify_range).await?;
+    let buffers = reads.read_verified(ranges.clone(), run_set, verify_range).await?;
     let mut rows = RowBatch::new(dimension);
     for (SelectMatch { record, .. }, range_index) in matches.iter().zip(range_indexes) {
         let bytes = get_record_bytes(record, &ranges[range_index], &buffers[range_index]);

@@ -94,6 +94,11 @@ impl RunSet {
         self.run_indexes[&view.get_runs()[view_index as usize].get_run_id()]
     }
 
+    /// Returns whether `artifact_id` is a run whose records belong in the record mirror.
+    pub(crate) fn is_mirrored(&self, artifact_id: u128) -> bool {
+        self.find_run_index(artifact_id).is_some_and(|index| self.runs[index].info.is_mirrored)
+    }
+
     /// Returns whether a run of `previous` is now assigned to other shards.
     pub(super) fn has_moved_segments(&self, previous: &Self) -> bool {
         let previous_shards: FxHashMap<_, _> =

@@ -61,6 +61,7 @@ async fn read_top(artifacts: &Artifacts, info: RunInfo) -> Result<RunTop> {
     Ok(artifacts
         .read_decoded(info.top, decode)
         .await?
+        .with_mirrored_records(info.is_mirrored)
         .with_code_width(info.code_width, info.get_omitted_row_bytes(info.code_width)))
 }
 

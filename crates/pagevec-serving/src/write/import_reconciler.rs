@@ -93,7 +93,7 @@ impl ImportReconciler {
                 return Err(create_backlog_error());
             }
             let reads = ReadSet::new(open_artifacts(Priority::Warming));
-            write.upserts = read_matches(&reads, &reply.matches, schema.dimension).await?;
+            write.upserts = read_matches(&reads, None, &reply.matches, schema.dimension).await?;
         }
         Ok(write)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use pagevec_catalog::{
     ArtifactId, ErasureProof, ImportRefusal, IndexPointer, Job, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE, Pin,
-    Publication, TEXT_INDEXES_FEATURE,
+    Publication, RECORD_MIRROR_FEATURE, TEXT_INDEXES_FEATURE,
 };
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Schema, WriteRequest};
@@ -132,6 +132,7 @@ pub enum Control {
     /// Registers the maintenance job, and revokes any earlier one.
     BeginMaintenance {
         leader_id: u64,
+        has_mirror: bool,
     },
     Publish(Box<IndexChange>),
     /// Records the result of a purge, for the maintenance job `job_id`.
@@ -292,7 +293,8 @@ impl Control {
                     discard_import(head, now_ms);
                 }
             }
-            Self::BeginMaintenance { leader_id } => {
+            Self::BeginMaintenance { leader_id, has_mirror } => {
+                head.features.reader.extend(has_mirror.then(|| RECORD_MIRROR_FEATURE.to_owned()));
                 head.jobs.retain(|job| !is_maintenance(job));
                 let kind = JobKind::Maintenance { leader_id: *leader_id };
                 head.jobs.push(Job { id: version, expires_at_ms: None, kind });

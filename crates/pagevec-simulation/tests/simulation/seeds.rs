@@ -43,6 +43,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         "fault: crash",
         "fault: head rollback",
         "fault: pause",
+        "filled mirror",
         "filtered search with unindexed patches",
         "flush of a concurrent build",
         "flush with moved rows",

@@ -22,7 +22,7 @@ use self::latency::TransferLatencyTracker;
 use self::rate_limit::RateLimits;
 pub use self::request::Priority;
 pub(crate) use self::request::{Request, RequestKind};
-use self::telemetry::Telemetry;
+pub(crate) use self::telemetry::Telemetry;
 use crate::{Budget, Environment, StoreError, send_hedged};
 
 const MAX_ATTEMPT_COUNT: u32 = 10;
@@ -59,7 +59,7 @@ impl State {
 }
 
 impl Scheduler {
-    pub fn new(environment: Environment) -> Self {
+    pub fn new(environment: Environment, telemetry: Telemetry) -> Self {
         let state = State {
             rate_limits: RateLimits::default(),
             admission: Admission::new(),
@@ -75,7 +75,7 @@ impl Scheduler {
             in_flight_bytes: Priority::ALL
                 .map(|priority| Semaphore::new(priority.get_max_in_flight_bytes() as usize)),
             state: Mutex::new(state),
-            telemetry: Telemetry::new(),
+            telemetry,
         }
     }
 

@@ -6,7 +6,7 @@ use metrics::{Counter, Histogram, counter, histogram};
 
 use super::{Priority, Request, RequestKind};
 
-pub(super) struct Telemetry {
+pub(crate) struct Telemetry {
     /// Indexed by operation, then by priority.
     attempts: [[AttemptCounters; 4]; 5],
     /// Indexed by operation. Includes queueing and retries.
@@ -43,6 +43,23 @@ impl Telemetry {
             throttled_attempts: counter!("pagevec_store_throttled_requests_total"),
             failed_attempts: counter!("pagevec_store_failed_requests_total"),
             refused_queries: counter!("pagevec_store_refused_queries_total"),
+        }
+    }
+
+    /// Counts only the requests and their bytes, under names of their own.
+    pub fn for_mirror() -> Self {
+        let create_counters = |operation: RequestKind| AttemptCounters {
+            requests: counter!("pagevec_mirror_requests_total", "operation" => operation.as_str()),
+            bytes: counter!("pagevec_mirror_requested_bytes_total", "operation" => operation.as_str()),
+        };
+        Self {
+            attempts: RequestKind::ALL.map(|operation| Priority::ALL.map(|_| create_counters(operation))),
+            durations: RequestKind::ALL.map(|_| Histogram::noop()),
+            retries: Counter::noop(),
+            hedges: Counter::noop(),
+            throttled_attempts: Counter::noop(),
+            failed_attempts: Counter::noop(),
+            refused_queries: Counter::noop(),
         }
     }
 

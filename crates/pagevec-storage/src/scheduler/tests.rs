@@ -59,7 +59,7 @@ fn create_throttled_error() -> StoreError {
 impl Fleet {
     fn new(node_count: usize, model: Model) -> Arc<Self> {
         let environment = Environment::simulated(1);
-        let nodes = (0..node_count).map(|_| Scheduler::new(environment.clone())).collect();
+        let nodes = (0..node_count).map(|_| Scheduler::new(environment.clone(), Telemetry::new())).collect();
         Arc::new(Self { environment, nodes, model: Mutex::new(model) })
     }
 
@@ -172,7 +172,8 @@ async fn hedges_stay_within_their_budget_when_most_reads_are_slow() {
 
 #[tokio::test(start_paused = true)]
 async fn reads_are_not_hedged_while_all_attempts_are_late() {
-    let (scheduler, attempt_count) = (Scheduler::new(Environment::simulated(1)), Mutex::new(0));
+    let (scheduler, attempt_count) =
+        (Scheduler::new(Environment::simulated(1), Telemetry::new()), Mutex::new(0));
     let count_attempts = async |latency_ms| {
         let request =
             Request { operation: RequestKind::Get, key: "0/part", byte_count: 1, priority: Priority::Query };
@@ -305,7 +306,7 @@ async fn large_transfers_do_not_delay_urgent_reads() {
 
 #[tokio::test(start_paused = true)]
 async fn unresponsive_store_fails_a_query_read_in_bounded_time() {
-    let (scheduler, start) = (Scheduler::new(Environment::simulated(1)), Instant::now());
+    let (scheduler, start) = (Scheduler::new(Environment::simulated(1), Telemetry::new()), Instant::now());
     let request =
         Request { operation: RequestKind::Get, key: "0/part", byte_count: 1, priority: Priority::Query };
     let error = scheduler.execute(request, std::future::pending::<Result<(), StoreError>>).await.unwrap_err();

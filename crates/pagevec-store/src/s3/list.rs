@@ -10,6 +10,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 
 use super::Exchange;
+use super::directory_bucket::get_listing_position;
 use crate::body::{Response, create_xml_response};
 use crate::error::{ErrorCode, Result};
 use crate::health::recheck_shard;
@@ -86,11 +87,25 @@ impl Exchange<'_> {
         self.admission.record_event(&query.prefix, |counters| counters.list_count += 1);
 
         // One extra entry shows whether the page is the last.
-        let extended_query = ListingQuery { limit: query.limit + 1, ..query.clone() };
+        let mut extended_query = ListingQuery { limit: query.limit + 1, ..query.clone() };
+        let is_unordered = self.has_unordered_listings();
+        if is_unordered {
+            self.check_unordered_listing(&query)?;
+            extended_query =
+                ListingQuery { limit: u32::MAX as usize, start_after: String::new(), ..extended_query };
+        }
         let listing = match service.shards.find_colocated_prefix(&query.prefix) {
             Some(_) => extended_query.execute(service).await?,
             None => list_all_shards(service, extended_query).await?,
         };
+        let mut listing = Vec::from_iter(listing);
+        if is_unordered {
+            let start = (!query.start_after.is_empty()).then(|| get_listing_position(&query.start_after));
+            listing.retain(|(name, _)| Some(get_listing_position(name)) > start);
+            listing.sort_by(|(left, _), (right, _)| {
+                get_listing_position(left).cmp(&get_listing_position(right))
+            });
+        }
 
         let encoding_type = (self.get_parameter("encoding-type") == "url").then_some("url");
         let encode_name = |name: &str| match encoding_type {
@@ -98,7 +113,7 @@ impl Exchange<'_> {
             None => name.to_owned(),
         };
         let is_truncated = query.limit > 0 && listing.len() > query.limit;
-        let last_name = is_truncated.then(|| listing.keys().nth(query.limit - 1)).flatten();
+        let last_name = is_truncated.then(|| &listing[query.limit - 1]).map(|(name, _)| name);
         let mut document = ListBucketResult {
             name: service.bucket.clone(),
             prefix: encode_name(&query.prefix),

@@ -1,6 +1,7 @@
 //! The S3 API: routing, and the simulated latency that every operation shares.
 
 mod delete;
+mod directory_bucket;
 mod get;
 mod list;
 mod multipart;
@@ -146,6 +147,7 @@ impl Exchange<'_> {
             let message = format!("the key has {} bytes, the limit is {MAX_KEY_BYTES}", self.key.len());
             return Err(ErrorCode::InvalidArgument.with_message(message));
         }
+        self.check_session()?;
         let is_bucket = self.key.is_empty();
         let parameter_names: Vec<&str> = self.parameters.keys().map(String::as_str).collect();
         match (self.request.method(), is_bucket, parameter_names.as_slice()) {
@@ -157,6 +159,7 @@ impl Exchange<'_> {
             (&Method::POST, false, ["uploadId"]) => self.complete_upload().await,
             (&Method::DELETE, false, ["uploadId"]) => self.abort_upload().await,
             (&Method::GET, true, _) if self.get_parameter("list-type") == "2" => self.list_objects().await,
+            (&Method::GET, true, ["session"]) => self.create_session().await,
             (&Method::POST, true, ["delete"]) => self.delete_objects().await,
             // HeadBucket, and CreateBucket of the existing bucket.
             (&Method::HEAD | &Method::PUT, true, []) => Ok(Response::default()),

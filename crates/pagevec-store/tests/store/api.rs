@@ -222,3 +222,27 @@ async fn stats_count_requests_and_bytes_by_prefix() {
     assert_eq!(stats.total, Counters { read_count: 3, list_count: 1, ..expected });
     assert!(list_keys(&client, "a").await.unwrap().is_empty());
 }
+
+#[tokio::test]
+async fn directory_bucket_refuses_a_signed_request_without_a_valid_session() {
+    const BUCKET: &str = "records--use1-az4--x-s3";
+    let store = TestStore::start(StoreOptions { bucket: BUCKET.into(), ..StoreOptions::default() }).unwrap();
+    let send_request = async |path: &str, token: &str| {
+        let request = reqwest::Client::new()
+            .get(format!("{}/{BUCKET}{path}", store.get_endpoint()))
+            .header("authorization", "AWS4-HMAC-SHA256 Credential=test/scope")
+            .header("x-amz-s3session-token", token);
+        request.send().await.unwrap().text().await.unwrap()
+    };
+    let session = send_request("?session", "").await;
+    let token = session.split("SessionToken>").nth(1).unwrap().trim_end_matches("</");
+    for (path, token, expected_code) in [
+        ("/key", "", "AccessDenied"),
+        ("/key", "1", "ExpiredToken"),
+        ("/key", token, "NoSuchKey"),
+        ("?list-type=2&prefix=a", token, "InvalidRequest"),
+    ] {
+        let body = send_request(path, token).await;
+        assert!(body.contains(expected_code), "expected {expected_code} in {body}");
+    }
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use pagevec_cluster::{Role, TcpTransport};
 use pagevec_node::Node;
-use pagevec_storage::{Environment, Store};
+use pagevec_storage::{Environment, RecordMirror, Store};
 use pagevec_vector::Cpu;
 use tokio_util::sync::CancellationToken;
 
@@ -19,6 +19,7 @@ pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
     arguments.log.install_subscriber()?;
     let keys = network.load_api_keys()?;
     let store_config = arguments.store.create_store_config()?;
+    let mirror_config = arguments.store.create_mirror_config()?;
     let tls = network.tls_certificate.as_deref().zip(network.tls_key.as_deref());
     let tls = tls.map(|(certificate, key)| http::load_tls_acceptor(certificate, key)).transpose()?;
     let metrics = http::install_metrics_recorder()?;
@@ -43,6 +44,9 @@ pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
             false => Environment::system(thread_count),
         };
         let store = Store::connect(&store_config, environment.clone()).await?;
+        if let Some(config) = &mirror_config {
+            store.attach_mirror(RecordMirror::open(config, environment.clone()).context("--record-mirror")?);
+        }
         super::allocator::configure_allocator(config.cluster.role, config.cluster.memory_bytes)?;
         tokio::spawn(super::allocator::release_idle_memory(environment.clone()));
         anyhow::Ok(Node::start(config, store, environment, Arc::new(transport)).await?)

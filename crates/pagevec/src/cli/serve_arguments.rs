@@ -70,6 +70,14 @@ pub struct StoreArguments {
     /// Cache of row records, in addition to --memory. It helps only if queries repeat
     #[arg(long, env = "PAGEVEC_BLOCK_CACHE", value_name = "SIZE", default_value = "0")]
     block_cache: ByteSize,
+    /// A second bucket with cheap requests, such as one of S3 Express One Zone, from which queries read single records. Give all nodes the same one
+    // Off by default, because it needs a second bucket. At high query rates it divides the cost of reads by about four.
+    // See `journal/record-mirror.md`.
+    #[arg(long, env = "PAGEVEC_RECORD_MIRROR", value_name = "URL")]
+    record_mirror: Option<String>,
+    /// Base URL of the service of that bucket [default: that of --store]
+    #[arg(long, env = "PAGEVEC_RECORD_MIRROR_ENDPOINT", value_name = "URL", requires = "record_mirror")]
+    record_mirror_endpoint: Option<String>,
 }
 
 /// Flags that select the service and the credentials of a bucket.
@@ -241,6 +249,14 @@ impl StoreArguments {
             block_cache_bytes: self.block_cache.as_u64(),
             ..self.connection.create_store_config(&self.store)?
         })
+    }
+
+    /// Returns `None` without `--record-mirror`.
+    pub fn create_mirror_config(&self) -> anyhow::Result<Option<StoreConfig>> {
+        let Some(url) = &self.record_mirror else { return Ok(None) };
+        let mut connection = self.connection.clone();
+        connection.endpoint = self.record_mirror_endpoint.clone().or(connection.endpoint);
+        Ok(Some(connection.create_store_config(url)?))
     }
 }
 

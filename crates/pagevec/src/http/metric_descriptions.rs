@@ -46,6 +46,9 @@ const COUNTERS: &[(&str, &str)] = &[
 
 const LABELED_COUNTERS: &[(&str, &str)] = &[
     ("pagevec_http_requests_total", "HTTP requests by route, status and error code"),
+    ("pagevec_mirror_reads_total", "Reads of mirrored records. All but hits go to the main bucket"),
+    ("pagevec_mirror_requested_bytes_total", "Bytes of range reads and writes of the record mirror"),
+    ("pagevec_mirror_requests_total", "Requests to the record mirror, with retries and hedges"),
     ("pagevec_rpc_calls_total", "Calls between nodes"),
     ("pagevec_segment_loads_total", "Segments read from the store"),
     ("pagevec_store_requested_bytes_total", "Bytes of range reads and writes"),

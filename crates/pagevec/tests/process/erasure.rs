@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 
-use pagevec_store::{StoreOptions, TestStore};
+use pagevec_store::{Outage, Profile, StoreOptions, TestStore};
 use rand::prelude::*;
 use rustc_hash::FxHashMap;
 use serde_json::{Value as Json, json};
 
-use crate::support::{Node, create_command, wait_until};
+use crate::support::{Node, create_command, start_store, wait_until};
 
 const MARKER_BYTES: usize = 12;
 const DIMENSION: usize = 16;
@@ -112,4 +112,52 @@ async fn lowered_erasure_deadline_applies_after_a_restart_without_a_write() {
     drop(node);
     let _node = Node::start(&store, &["--gc-grace", "0s", "--erasure-deadline", "3s"]).await;
     wait_until("the row has left the bucket", is_erased).await;
+}
+
+#[tokio::test]
+async fn mirror_in_a_directory_bucket_serves_queries_and_delays_a_purge_during_its_outage() {
+    const BUCKET: &str = "records--use1-az4--x-s3";
+    let directory = tempfile::tempdir().unwrap();
+    let mirror = TestStore::start(StoreOptions {
+        data_directory: Some(directory.path().into()),
+        bucket: BUCKET.into(),
+        profile: Profile::Express,
+        ..StoreOptions::default()
+    })
+    .unwrap();
+    let store = start_store();
+    let url = format!("s3://{BUCKET}/test");
+    let flags =
+        ["--gc-grace", "0s", "--record-mirror", &url, "--record-mirror-endpoint", &mirror.get_endpoint()];
+    let node = Node::start(&store, &flags).await;
+    let rows = Vec::from_iter((0..5000).map(create_row));
+    node.api.post_body("docs", json!({"upsert_rows": rows})).await.expect_success();
+    let get_metadata = async || node.api.get_path("/v2/namespaces/docs/metadata").await.body;
+    wait_until("the rows are indexed", async || get_metadata().await["is_settled"] == true).await;
+    assert_eq!(find_stored_rows(directory.path(), 0..5000).len(), 3 * 5000);
+
+    let query = json!({"rank_by": ["vector", "ANN", create_vector(9000)], "top_k": 10});
+    let get_rows = async || node.api.post_body("docs/query", &query).await.expect_success()["rows"].take();
+    let expected_rows = get_rows().await;
+    let has_counted = async |name: &str| {
+        let metrics = node.api.get_path("/metrics").await.body;
+        metrics.as_str().unwrap().lines().any(|line| line.starts_with(name) && !line.ends_with(" 0"))
+    };
+    assert!(has_counted(r#"pagevec_mirror_reads_total{result="hit"}"#).await);
+    mirror.configure(|settings| settings.outage = Outage::Hang);
+    assert_eq!(get_rows().await, expected_rows);
+
+    mirror.configure(|settings| settings.denied_write_rate = 1.0);
+    mirror.configure(|settings| settings.outage = Outage::Off);
+    node.api.post_body("docs", json!({"deletes": [format_id(31)]})).await.expect_success();
+    let request = node.api.create_request(reqwest::Method::POST, "/v1/namespaces/docs/purge");
+    assert!(request.json(&json!({})).send().await.unwrap().status().is_success());
+    wait_until("the failure is reported", async || has_counted("pagevec_maintenance_failures_total").await)
+        .await;
+    let is_purged =
+        async || !node.api.get_path("/v1/namespaces/docs/purge").await.body["finish_time"].is_null();
+    assert!(!is_purged().await && !find_stored_rows(directory.path(), 31..32).is_empty());
+    mirror.configure(|settings| settings.denied_write_rate = 0.0);
+    wait_until("the purge is complete", is_purged).await;
+    assert!(find_stored_rows(directory.path(), 31..32).is_empty());
 }

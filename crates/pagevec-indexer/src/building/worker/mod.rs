@@ -6,6 +6,7 @@ mod build;
 mod context;
 mod deduplicate;
 mod distinct_vectors;
+mod mirror;
 mod partition;
 mod scan;
 mod split_keys;
@@ -21,6 +22,7 @@ pub use self::deduplicate::{
     DescribeParts, FindDuplicates, ID_BYTES, IdBlock, IdLocation, PartDescription, PartPositions,
     PartitionIds,
 };
+pub use self::mirror::CopyToMirror;
 pub use self::partition::{LeafSources, PartitionRows, RegionTree};
 pub use self::scan::ScanRows;
 pub use self::split_keys::ChooseKeySplit;
@@ -32,6 +34,7 @@ pub fn register_worker(cluster: &Cluster, worker: Worker) {
     let worker = &Arc::new(worker);
     cluster.register_method(worker, build::build_run);
     cluster.register_method(worker, partition::partition_rows);
+    cluster.register_method(worker, mirror::copy_to_mirror);
     cluster.register_method(worker, scan::scan_rows);
     cluster.register_method(worker, split_keys::choose_key_split);
     cluster.register_method(worker, train::train_basis);

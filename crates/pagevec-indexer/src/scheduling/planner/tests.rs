@@ -15,6 +15,7 @@ const POLICY: CompactionPolicy = CompactionPolicy {
     merge_threshold: 0.2,
     push_down_threshold: 0.15,
     max_root_bytes: 4000,
+    has_mirror: false,
     erasure_delay_ms: 8_000,
     jitter_seed: None,
 };
