@@ -148,6 +148,8 @@ paths:
       operationId: warmNamespace
       summary: Start loading the namespace into memory
       x-access: read-only
+      parameters:
+        - {name: partition_key, in: query, schema: {type: string}, description: "Also load the rows whose partition key has this value"}
       responses:
         "202":
           description: The loading has started
@@ -1037,6 +1039,7 @@ components:
         mean_query_recall: {type: [number, "null"], description: "Recall@10 of means of eight rows, if it was measured"}
         perturbed_query_recall: {type: [number, "null"], description: "Recall@10 of rows with added noise, if it was measured"}
         exclusion_query_recall: {type: [number, "null"], description: "Recall@10 of rows with a filter that excludes their 200 nearest rows or with a selective one, whichever is lower, if it was measured"}
+        partition_query_recall: {type: [number, "null"], description: "Recall@10 of rows within one value of the partition key, if it was measured"}
         max_extra_effort: {type: integer, description: The effort that a query unlike the rows can gain}
         alarm: {$ref: "#/components/schemas/RecallAlarm"}
         effort: {type: integer, description: Search width level that the measurement selected}

@@ -172,6 +172,9 @@ pub struct Publication {
     /// Recall@10 of rows whose nearest rows a filter excludes, if this publication measured it.
     #[serde(default)]
     pub exclusion_query_recall: Option<f32>,
+    /// Recall@10 of rows within one key of the partitioned layout, if this publication measured it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partition_query_recall: Option<f32>,
     /// See [`IndexPointer::max_extra_effort`].
     #[serde(default)]
     pub max_extra_effort: u8,

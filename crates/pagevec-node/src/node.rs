@@ -150,8 +150,8 @@ impl Node {
     }
 
     /// Has every query node load its segments of a namespace in the background.
-    pub async fn warm_namespace(&self, scope: &Scope) -> Result<()> {
-        self.serving.metadata_service.warm_namespace(scope.get_namespace()).await
+    pub async fn warm_namespace(&self, scope: &Scope, partition_key: Option<&str>) -> Result<()> {
+        self.serving.metadata_service.warm_namespace(scope.get_namespace(), partition_key).await
     }
 
     /// Admits one query, or refuses it because the node or the store is overloaded.

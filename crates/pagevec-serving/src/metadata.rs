@@ -19,6 +19,7 @@ use crate::query::QueryService;
 use crate::request::{NamespaceDescription, NamespacePage};
 use crate::retention::PurgeStatus;
 use crate::run_deletions::RunDeletions;
+use crate::segments::SegmentCache;
 use crate::state::{
     Head, HeadPair, JobKind, Manifest, Run, create_missing_namespace_error, get_log_index_extent,
 };
@@ -33,6 +34,7 @@ pub struct MetadataService {
     pub(crate) head_reader: Arc<HeadReader>,
     pub(crate) indexer_notifier: Arc<IndexerNotifier>,
     pub(crate) version_cache: Arc<VersionCache>,
+    pub(crate) segment_cache: Arc<SegmentCache>,
     pub(crate) query_service: Arc<QueryService>,
 }
 
@@ -188,15 +190,17 @@ impl MetadataService {
         Ok(())
     }
 
-    /// Has every query node load its share of a namespace in the background.
-    pub async fn warm_namespace(&self, name: &str) -> Result<()> {
+    /// Has every query node load its share of a namespace in the background, and of the partition whose key has the
+    /// value `partition_key`.
+    pub async fn warm_namespace(&self, name: &str, partition_key: Option<&str>) -> Result<()> {
         let namespace = self.namespaces.open(name)?;
-        self.head_reader
-            .confirm_head(&namespace)
-            .await?
-            .schema
-            .as_ref()
-            .ok_or_else(|| create_missing_namespace_error(name))?;
+        let head = self.head_reader.confirm_head(&namespace).await?;
+        let schema = head.schema.as_ref().ok_or_else(|| create_missing_namespace_error(name))?;
+        if let Some(text) = partition_key {
+            let key_hash =
+                schema.hash_partition_key_text(text).map_err(|error| error.with_context("partition_key"))?;
+            self.segment_cache.spawn_key_warming(&namespace.name, key_hash);
+        }
         self.version_cache.spawn_refresh(&namespace);
         Ok(())
     }

@@ -123,6 +123,7 @@ impl Serving {
             cluster.clone(),
             locator.clone(),
             page_loader.clone(),
+            segment_cache.clone(),
             config.clone(),
         ));
         cluster.spawn(
@@ -152,6 +153,7 @@ impl Serving {
             min_excess_group_row_count: limits.min_excess_group_row_count,
         });
         let metadata_service = MetadataService {
+            segment_cache: segment_cache.clone(),
             cluster: cluster.clone(),
             indexer_notifier: indexer_notifier.clone(),
             store: store.clone(),

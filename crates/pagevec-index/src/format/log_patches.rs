@@ -9,7 +9,9 @@ use pagevec_error::{Error, ErrorCode, Result};
 use rustc_hash::FxHashMap;
 
 use super::LogIndex;
-use crate::rows::{Attributes, Filter, IdReference, IdSet, Patch, PatchGroup, RewriteCache, RowBatch, RowId};
+use crate::rows::{
+    Attributes, Filter, IdReference, IdSet, Patch, PatchGroup, RewriteCache, RowBatch, RowId, Value,
+};
 
 /// Bounds the memory that a rewrite adds to a filter.
 const MAX_REWRITE_BYTES: usize = 256 << 20;
@@ -154,6 +156,12 @@ impl LogPatches {
         let groups = self.get_groups().iter();
         let groups = groups.filter(|(_, patch)| names.iter().any(|name| patch.get_change(name).is_some()));
         self.cache.unite_sets(&Vec::from_iter(groups.map(|(ids, _)| ids)))
+    }
+
+    /// Returns the value that each distinct patch of the attribute `name` assigns. `None` removes the attribute.
+    pub fn list_assigned_values(&self, name: &str) -> impl Iterator<Item = Option<&Value>> {
+        let groups = if self.attribute_names.contains(name) { self.get_groups() } else { &[] };
+        groups.iter().filter_map(move |(_, patch)| patch.get_change(name))
     }
 
     /// Returns whether [`Self::rewrite_filter`] changes `filter`.

@@ -251,13 +251,16 @@ pub async fn stream_run<F: Future<Output = ()>>(
         }
     }
 
-    let summary =
+    let mut summary =
         build_summary(rows, &layout.order, &segments, &options.unfilterable_names, |field, slices| {
             let encode_slice =
                 |slice: &PodVec<u64>| encode_page(FrameKind::KeySlice, slice, slice.get_memory_bytes());
             let extents = pages.append_frames(slices.iter().map(encode_slice).collect());
             sections.insert_section(SectionKind::KeyIndex, field, PageList::new(&extents));
         });
+    if let Some(name) = &options.partition_key {
+        summary.add_key_hash_bounds(rows, &layout.order, &segments, name);
+    }
 
     let mut cells = vec![CellSummary::from_cells(&groups)];
     let get_groups = |&index: &usize| &groups[get_offset_range(&layout.segment_offsets, index)];

@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{InvalidInput, Key, Schema, Value, ensure_input};
+use super::{InvalidInput, Key, ScalarType, Schema, Value, ensure_input};
 
 /// Returns the hash of a row's partition key. `value` has the attribute's type, and is `None` if the row lacks it.
 /// The hash is the stored format: see `docs/format.md`.
@@ -21,6 +21,23 @@ impl Schema {
             .iter()
             .find(|(_, attribute)| attribute.is_partition_key)
             .map(|(name, _)| name.as_str())
+    }
+
+    /// Returns the hash of the partition key whose value is written as `text`.
+    pub fn hash_partition_key_text(&self, text: &str) -> Result<u64, InvalidInput> {
+        let name =
+            self.get_partition_key().ok_or_else(|| InvalidInput::new("the schema has no partition key"))?;
+        let scalar_type = self.attributes[name].attribute_type.scalar;
+        let parsed_value = match scalar_type {
+            ScalarType::Bool => text.parse().ok().map(Value::Bool),
+            ScalarType::Int | ScalarType::Datetime => text.parse().ok().map(Value::Int),
+            ScalarType::Uint => text.parse().ok().map(Value::Uint),
+            ScalarType::Float => text.parse().ok().map(Value::Float),
+            ScalarType::Text | ScalarType::Uuid => None,
+        };
+        let mut value = parsed_value.unwrap_or_else(|| text.into());
+        value.conform_scalar(scalar_type)?;
+        Ok(hash_partition_key(Some(&value)))
     }
 
     /// Fails unless there is at most one partition key, and that is a filterable scalar.

@@ -16,7 +16,7 @@ use super::rerank::{Reranker, compare_hits, create_range_read};
 use super::{
     Hit, LogMask, RangeScorer, ScanQuery, SearchBackend, SearchRequest, SegmentKey, SegmentTask, execute_scan,
 };
-use crate::{Extent, FormatError, SegmentPruner};
+use crate::{Extent, FormatError};
 
 /// The first task of a segment may return at least this many rows.
 const MIN_TASK_ROW_COUNT: usize = 64;
@@ -71,8 +71,7 @@ pub(super) async fn search_in_batches<B: SearchBackend>(
         tie_tolerance,
         tie_bound: f32::INFINITY,
     };
-    let (runs, pruner) =
-        (index.get_runs(), SegmentPruner::new(context.query.get_filter(), &index.patched_attributes));
+    let (runs, pruner) = (index.get_runs(), index.create_pruner(context.query.get_filter()));
     let segments = index.list_segments().filter(|key| {
         is_scanned_run(key.0) && pruner.may_match_segment(&runs[key.0 as usize], key.1 as usize)
     });

@@ -193,7 +193,7 @@ pub fn trace_descent(
     segment_counts: &[usize],
 ) -> Result<(Vec<SegmentKey>, usize), FormatError> {
     let rotated = RotatedQueries::new(index, vector);
-    let mut descent = Descent::new(index, &rotated, SegmentPruner::new(None, &index.patched_attributes))?;
+    let mut descent = Descent::new(index, &rotated, index.create_pruner(None))?;
     segment_counts.iter().for_each(|&count| _ = descent.expand_segments(count));
     Ok((
         descent.segments.iter().map(|segment| segment.key).collect(),

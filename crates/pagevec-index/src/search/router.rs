@@ -39,7 +39,7 @@ pub(crate) struct LikelyVisit {
 /// Predicts the visits of a default search for `vector` from the top layers, for placement.
 pub(crate) fn list_likely_visits(index: &IndexView, vector: &[f32]) -> Result<Vec<LikelyVisit>, FormatError> {
     let query = RotatedQueries::new(index, vector);
-    let mut router = Router::new(index, &query, SegmentPruner::new(None, &index.patched_attributes))?;
+    let mut router = Router::new(index, &query, index.create_pruner(None))?;
     router.expand_ahead(MIN_EXPANDED_SEGMENT_COUNT);
     let (best, forced) = (router.select_best(MIN_EXPANDED_SEGMENT_COUNT, None), router.list_forced_probes());
     let describe_visit = |index: &usize| {

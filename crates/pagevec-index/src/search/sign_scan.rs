@@ -6,7 +6,6 @@
 use super::math::keep_smallest;
 use super::segment_scan::SegmentScan;
 use super::{IndexView, ScanQuery, SegmentKey};
-use crate::SegmentPruner;
 
 /// A sign scan may add this many blocks even to the traversal of a small segment.
 const MIN_BLOCK_LIMIT: usize = 4;
@@ -28,7 +27,7 @@ pub(super) fn needs_sign_scan(scan: &SegmentScan, alignment: Option<f32>) -> boo
 
 /// Returns the segments that may match the filter of `query`, or none if they exceed `max_sign_scan_row_count`.
 pub(super) fn list_sign_scan_segments(index: &IndexView, query: &ScanQuery) -> Vec<SegmentKey> {
-    let pruner = SegmentPruner::new(query.get_filter(), &index.patched_attributes);
+    let pruner = index.create_pruner(query.get_filter());
     let mut segments = Vec::new();
     let mut row_count = 0;
     for (run_index, run) in (0..).zip(index.get_runs()) {

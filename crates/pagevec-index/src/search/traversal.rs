@@ -14,7 +14,7 @@ use super::protocol::{StepReply, TraversalStep, Work};
 use super::router::Router;
 use super::sign_scan::list_sign_scan_segments;
 use super::{ScanQuery, SearchBackend, SearchOutput, SegmentKey};
-use crate::{RowId, SegmentPruner};
+use crate::RowId;
 
 /// What the runs yield in each step of a query.
 #[derive(Debug)]
@@ -32,8 +32,7 @@ impl Traversal {
     ) -> Result<Self, B::Error> {
         let mut traversal =
             Self { steps: vec![StepReply::default(); query.steps.len()], work: Default::default() };
-        let (index, pruner) =
-            (context.index, SegmentPruner::new(query.get_filter(), &context.index.patched_attributes));
+        let (index, pruner) = (context.index, context.index.create_pruner(query.get_filter()));
         if query.parameters.is_exhaustive {
             let may_match = |key: &SegmentKey| {
                 pruner.may_match_segment(&index.get_runs()[key.0 as usize], key.1 as usize)

@@ -8,7 +8,7 @@ use pagevec_vector::Metric;
 use super::nearest_runs::RunGraph;
 use super::region_tree::RegionTree;
 use crate::run_graph::LoadedGraph;
-use crate::{Basis, BasisId, GraphNode, PatchedAttributes, RunTop};
+use crate::{Basis, BasisId, Filter, GraphNode, PatchedAttributes, RunTop, SegmentPruner};
 
 /// The shards that hold each segment of a run. It is empty for a run that has not been assigned.
 pub type RunShards = Arc<Vec<Vec<u16>>>;
@@ -40,7 +40,9 @@ pub struct IndexView {
     row_count: u64,
     /// The bytes of primary records up to which a namespace is always searched exhaustively.
     pub max_exact_bytes: u64,
-    pub(super) patched_attributes: PatchedAttributes,
+    patched_attributes: PatchedAttributes,
+    /// The sorted hashes of the partition keys to which the searches of this view are confined.
+    key_hashes: Option<Arc<[u64]>>,
 }
 
 impl IndexView {
@@ -77,6 +79,7 @@ impl IndexView {
             shards: Vec::new(),
             shard_count: 0,
             patched_attributes: Default::default(),
+            key_hashes: None,
             typical_segment_row_count,
             min_group_radius,
             row_count,
@@ -87,6 +90,20 @@ impl IndexView {
     /// Sets the segments that have overlays, which their summaries cannot rule out.
     pub fn with_patched_attributes(self, patched_attributes: PatchedAttributes) -> Self {
         Self { patched_attributes, ..self }
+    }
+
+    /// Makes searches skip the segments that have none of the sorted `key_hashes`. Their filters must exclude other keys.
+    pub fn with_key_hashes(self, key_hashes: Option<Arc<[u64]>>) -> Self {
+        Self { key_hashes, ..self }
+    }
+
+    pub fn get_key_hashes(&self) -> Option<&[u64]> {
+        self.key_hashes.as_deref()
+    }
+
+    /// Returns the test for the segments in which `filter` can match.
+    pub(super) fn create_pruner(&self, filter: Option<&Filter>) -> SegmentPruner {
+        SegmentPruner::new(filter, &self.patched_attributes).with_key_hashes(self.key_hashes.as_ref())
     }
 
     /// Sets the shards of each run, whose calls the router then counts as a cost.

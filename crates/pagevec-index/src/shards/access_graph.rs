@@ -7,7 +7,6 @@ use rustc_hash::FxHashMap;
 
 use super::centroids::restore_cell;
 use super::replica_counts::Visits;
-use super::{PlacedRun, list_segments};
 use crate::format::get_offset_range;
 use crate::search::{LikelyVisit, SegmentKey, list_likely_visits};
 use crate::{FormatError, IndexView};
@@ -20,7 +19,7 @@ const MARGINAL_FRACTION: f32 = 0.005;
 const TASK_LOAD: f32 = 0.1;
 const MAX_DEGREE: usize = 96;
 
-/// The visits of synthetic queries. A segment is named by its index in [`list_segments`].
+/// The visits of synthetic queries. A segment is named by its index in [`IndexView::list_segments`].
 pub(super) struct AccessGraph {
     pub visits: Visits,
     /// The segments of each query, with the probability of each visit.
@@ -30,13 +29,8 @@ pub(super) struct AccessGraph {
 }
 
 impl AccessGraph {
-    /// Routes queries that are distributed like the rows of `index`, which must have some. Its runs are
-    /// among `runs`.
-    pub fn sample(
-        index: &IndexView,
-        runs: &[PlacedRun],
-        random: &mut impl RngExt,
-    ) -> Result<Self, FormatError> {
+    /// Routes queries that are distributed like the rows of `index`, which must have some.
+    pub fn sample(index: &IndexView, random: &mut impl RngExt) -> Result<Self, FormatError> {
         let keys: Vec<SegmentKey> = index.list_segments().collect();
         let segments = index.get_runs().iter().flat_map(|run| run.get_segments());
         let distribution = WeightedIndex::new(segments.map(|segment| u64::from(segment.row_count)))
@@ -48,23 +42,18 @@ impl AccessGraph {
             .map(|groups| list_likely_visits(index, &synthesize_query(index, groups)))
             .collect::<Result<_, _>>()?;
 
-        let run_indexes: FxHashMap<u128, u32> =
-            runs.iter().map(|run| run.top.get_run_id()).zip(0..).collect();
-        let placed_keys: Vec<SegmentKey> = list_segments(runs)
-            .map(|(run_index, segment_index, _)| (run_index as u32, segment_index as u32))
-            .collect();
-        let visits = Visits { run_rates: vec![0.0; runs.len()], segment_loads: vec![0.0; placed_keys.len()] };
-        let mut graph = Self { visits, queries: Vec::new(), visitors: vec![Vec::new(); placed_keys.len()] };
+        let visits =
+            Visits { run_rates: vec![0.0; index.get_runs().len()], segment_loads: vec![0.0; keys.len()] };
+        let mut graph = Self { visits, queries: Vec::new(), visitors: vec![Vec::new(); keys.len()] };
         for (query, sample) in (0..).zip(samples) {
             let (mut visited, mut run_probabilities) = (Vec::new(), FxHashMap::<u32, f32>::default());
-            for LikelyVisit { key: (view_index, segment_index), fraction, is_forced } in sample {
-                let run_index = run_indexes[&index.get_runs()[view_index as usize].get_run_id()];
-                let segment = placed_keys.partition_point(|&other| other < (run_index, segment_index));
+            for LikelyVisit { key, fraction, is_forced } in sample {
+                let segment = keys.partition_point(|other| *other < key);
                 let probability = if is_forced { 1.0 } else { fraction / (fraction + MARGINAL_FRACTION) };
                 graph.visits.segment_loads[segment] += probability * (TASK_LOAD + fraction.sqrt());
                 graph.visitors[segment].push((query, probability));
                 visited.push((segment as u32, probability));
-                let run_probability = run_probabilities.entry(run_index).or_default();
+                let run_probability = run_probabilities.entry(key.0).or_default();
                 *run_probability = run_probability.max(probability);
             }
             for (run_index, probability) in run_probabilities {

@@ -29,8 +29,7 @@ const OPTIMIZED_MOVE_COST: f32 = 0.3;
 const ZONE_COST: f32 = 100.0;
 const OVERFLOW_COST: f32 = 1000.0;
 
-/// Assigns those of `runs` for which `is_movable` is set. `index` has those that unfiltered queries read. It takes
-/// seconds for thousands of segments.
+/// Assigns those of `runs` for which `is_movable` is set. `index` has the same runs. It takes seconds for thousands of segments.
 pub fn optimize_shards(
     index: &IndexView,
     runs: &[PlacedRun],
@@ -38,7 +37,7 @@ pub fn optimize_shards(
     options: &ShardOptions,
 ) -> Result<Vec<RunAssignment>, FormatError> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(options.seed);
-    let mut graph = AccessGraph::sample(index, runs, &mut random)?;
+    let mut graph = AccessGraph::sample(index, &mut random)?;
     graph.visits.apply_observed_loads(runs, &options.observed_loads);
     let is_open =
         |shard: &u16| options.shards.get(usize::from(*shard)).is_some_and(|shard| shard.memory_bytes > 0);

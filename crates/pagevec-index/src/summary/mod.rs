@@ -6,6 +6,7 @@
 
 mod bloom;
 mod builder;
+mod key_hashes;
 mod key_index;
 mod key_table;
 mod pruner;

@@ -30,6 +30,8 @@ enum Condition {
     Any(Vec<Condition>),
     Field(String, FieldTest),
     IsPatched(Arc<PatchedSegments>),
+    /// The partition key has one of these hashes, which are sorted.
+    HasKeyHash(Arc<[u64]>),
 }
 
 enum FieldTest {
@@ -47,6 +49,13 @@ impl SegmentPruner {
         Self(filter.map_or(Condition::TRUE, |filter| {
             Condition::from_filter(filter, false).accept_patched_segments(patched_attributes)
         }))
+    }
+
+    /// Also rules out the segments of partitioned runs that have none of the sorted `key_hashes`, if there are any.
+    pub fn with_key_hashes(self, key_hashes: Option<&Arc<[u64]>>) -> Self {
+        let Some(key_hashes) = key_hashes else { return self };
+        let Self(condition) = self;
+        Self(Condition::All(vec![Condition::HasKeyHash(key_hashes.clone()), condition]))
     }
 
     /// A constant-time test that accepts every run with a segment that [`Self::may_match_segment`] accepts.
@@ -135,7 +144,7 @@ impl Condition {
                 Some(segments) => Self::Any(vec![self, Self::IsPatched(segments.clone())]),
                 None => self,
             },
-            Self::IsPatched(_) => self,
+            Self::IsPatched(_) | Self::HasKeyHash(_) => self,
         }
     }
 
@@ -147,6 +156,12 @@ impl Condition {
             }
             Self::Any(children) => {
                 children.iter().any(|child| child.may_match(run_id, summary, segment_index))
+            }
+            Self::HasKeyHash(hashes) => {
+                let range = summary.get_key_hash_range(segment_index);
+                hashes
+                    .get(hashes.partition_point(|hash| hash < range.start()))
+                    .is_some_and(|hash| hash <= range.end())
             }
             Self::IsPatched(segments) => segments
                 .get(&run_id)

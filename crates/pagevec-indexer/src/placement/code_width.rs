@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use pagevec_catalog::{ArtifactId, IndexSize, PlacementSummary};
+use pagevec_catalog::{ArtifactId, IndexSize, Layout, PlacementSummary};
 use pagevec_index::CodeWidth;
 use pagevec_serving::LoadedIndex;
 use pagevec_serving::state::Run;
@@ -43,7 +43,10 @@ pub fn choose_initial_width(
 ) -> CodeWidth {
     let added_sizes = added_runs.iter().map(|run| IndexSize {
         top_bytes: run.info.top.length,
-        segment_bytes: CodeWidth::ALL.map(|width| run.info.compute_memory_bytes(width)),
+        segment_bytes: match Layout::Global.contains_region(&run.region) {
+            true => CodeWidth::ALL.map(|width| run.info.compute_memory_bytes(width)),
+            false => [0; 3],
+        },
     });
     let budget = monitor.measure_budget(name, added_sizes.chain([index.run_set.get_usage().size]).sum());
     if budget.has_nodes { find_fitting_width(&budget, budget.max_bytes) } else { CodeWidth::Full }

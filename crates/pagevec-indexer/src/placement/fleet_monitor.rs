@@ -38,7 +38,8 @@ pub struct PlacementBudget {
     /// The least and the most bytes that one replica of all segments could take during the period.
     pub min_bytes: u64,
     pub max_bytes: u64,
-    /// The size of one replica of the segments of all open namespaces, by code width.
+    /// The size of one replica of the segments of all open namespaces, by code width. Active partitions have a
+    /// single replica, so they count with a fraction.
     pub demand_bytes: [u64; 3],
     /// Whether this node has seen query nodes at any time of the period, and throughout it.
     pub has_nodes: bool,
@@ -76,7 +77,7 @@ pub struct FleetState {
 impl FleetState {
     /// Returns the budget of the namespace `name` if its runs have `size`.
     pub fn compute_budget(&self, name: &str, size: IndexSize) -> PlacementBudget {
-        let reported_size = self.demand.0.get(name).copied();
+        let reported_size = self.demand.sizes.get(name).copied();
         let sum_demand = |get_bytes: &dyn Fn(IndexSize) -> u64| {
             get_bytes(self.total_size) - reported_size.map_or(0, get_bytes) + get_bytes(size)
         };
@@ -89,14 +90,19 @@ impl FleetState {
         let (replica_count, [narrow_bytes, _, full_bytes]) =
             (self.replica_count.min(self.node_count).max(1), demand_bytes);
         // A small namespace may have most of the traffic, so half of the memory for hot segments is divided equally.
-        let namespace_count = self.demand.0.len() + usize::from(reported_size.is_none());
+        let namespace_count = self.demand.sizes.len() + usize::from(reported_size.is_none());
         let size_share = size.segment_bytes[CodeWidth::Full as usize].max(1) as f64 / full_bytes as f64;
         let share = (size_share + 1.0 / namespace_count as f64) / 2.0;
-        let spare_bytes = usable_bytes.saturating_sub(replica_count * full_bytes) as f64;
+        let active_bytes = self.demand.active_partition_bytes;
+        let spare_bytes = usable_bytes
+            .saturating_sub(replica_count * full_bytes + active_bytes[CodeWidth::Full as usize])
+            as f64;
         PlacementBudget {
             min_bytes: min_bytes / replica_count,
             max_bytes: max_bytes / replica_count,
-            demand_bytes,
+            demand_bytes: std::array::from_fn(|width| {
+                demand_bytes[width] + active_bytes[width] / replica_count
+            }),
             has_nodes: self.memory_bytes[2] > 0,
             is_complete: self.memory_bytes[1] > 0,
             is_open: reported_size.is_some(),
@@ -154,8 +160,8 @@ impl FleetMonitor {
     }
 
     pub fn record_demand(&self, demand: MemoryDemand) {
-        self.traffic.retain_namespaces(|name| demand.0.contains_key(name));
-        let total_size = demand.0.values().copied().sum();
+        self.traffic.retain_namespaces(|name| demand.sizes.contains_key(name));
+        let total_size = demand.sizes.values().copied().sum();
         *self.demand.lock() = (demand, total_size);
     }
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pagevec_catalog::{ArtifactId, PlacementGoal, PlacementSummary, ShardAssignment};
+use pagevec_catalog::{ArtifactId, Layout, PlacementGoal, PlacementSummary, ShardAssignment};
 use pagevec_cluster::Member;
 use pagevec_error::Result;
 use pagevec_index::{ObservedLoads, ShardOptions, optimize_shards};
@@ -72,12 +72,12 @@ impl PlacementChange {
 pub fn summarize_placement(index: &LoadedIndex) -> PlacementSummary {
     let (manifest, usage) = (&index.manifest, index.run_set.get_usage());
     let sum_bytes = |accepts: fn(&&Run) -> bool| -> u64 {
-        manifest.runs.iter().filter(accepts).map(|run| run.info.memory_bytes).sum()
+        Layout::Global.filter_runs(&manifest.runs).filter(accepts).map(|run| run.info.memory_bytes).sum()
     };
     let inherited_bytes = sum_bytes(|run| run.shards.is_inherited && !run.shards.is_broadcast());
     let is_optimized =
         is_table_complete(index) && inherited_bytes * OPTIMIZATION_DIVISOR < sum_bytes(|_| true);
-    let sharded_runs = index.run_set.get_runs().iter().filter(|run| !run.shards.is_broadcast());
+    let sharded_runs = index.global_runs.list_runs().filter(|run| !run.shards.is_broadcast());
     PlacementSummary {
         size: usage.size,
         broadcast_bytes: usage.broadcast_bytes,
@@ -199,7 +199,7 @@ impl RebalancingPlan {
         };
         let assignments = optimize_shards(&index.view, &runs, &vec![true; runs.len()], &options)?;
         let shards =
-            assignments.into_iter().map(|(run_index, shards)| (index.manifest.runs[run_index].id, shards));
+            assignments.into_iter().map(|(run_index, shards)| (runs[run_index].top.get_run_id(), shards));
         Ok(Self {
             shards: shards.collect(),
             shard_memory_bytes: index.manifest.shard_memory_bytes.clone(),

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use pagevec_catalog::PlacementGoal;
-use pagevec_catalog::ShardAssignment;
+use pagevec_catalog::{PlacementGoal, ShardAssignment};
 use pagevec_cluster::Member;
 use pagevec_error::Result;
 use pagevec_index::{GraphNode, IndexView, PlacedRun, Shard, ShardOptions, inherit_shards, optimize_shards};
@@ -59,8 +58,8 @@ pub fn copy_shards(preview: &Manifest, manifest: &mut Manifest) {
     }
 }
 
-/// Returns the manifest of `draft`, which follows `base`, with `graph` and shards for all runs. They are inherited, unless the
-/// added runs are a large part of the namespace. Then the time is that of [`optimize_shards`].
+/// Returns the manifest of `draft`, which follows `base`, with `graph` and shards for all global runs. They are inherited,
+/// unless the added runs are a large part of the namespace. Then the time is that of [`optimize_shards`].
 pub fn assign_runs(
     base: &LoadedIndex,
     draft: &LoadedIndex,
@@ -72,7 +71,8 @@ pub fn assign_runs(
     let (mut manifest, members) =
         (Manifest { graph, ..draft.manifest.clone() }, locator.list_shard_members(&draft.run_set));
     let base_ids: FxHashSet<_> = base.manifest.runs.iter().map(|run| run.id).collect();
-    let is_added: Vec<bool> = manifest.runs.iter().map(|run| !base_ids.contains(&run.id)).collect();
+    let is_added: Vec<bool> =
+        draft.global_runs.list_runs().map(|run| !base_ids.contains(&run.info.id)).collect();
     if !is_added.contains(&true) {
         return Ok(manifest);
     }
@@ -84,7 +84,7 @@ pub fn assign_runs(
     }
     let (runs, options) =
         (list_placed_runs(draft), create_shard_options(draft, &manifest, &members, budget, seed));
-    let byte_counts = manifest.runs.iter().map(|run| run.info.memory_bytes);
+    let byte_counts = draft.global_runs.list_runs().map(|run| run.info.memory_bytes);
     let added_bytes: u64 =
         byte_counts.clone().zip(&is_added).map(|(bytes, &is_added)| bytes * u64::from(is_added)).sum();
     let is_inherited = added_bytes * OPTIMIZATION_DIVISOR < byte_counts.sum();
@@ -95,16 +95,18 @@ pub fn assign_runs(
             optimize_shards(&view, &runs, &is_added, &options)?
         }
     };
-    for (run_index, segments) in assignments {
+    for (placed_index, segments) in assignments {
+        let run_index = draft.global_runs.get_run_indexes()[placed_index];
         manifest.runs[run_index].shards = ShardAssignment { segments: Arc::new(segments), is_inherited };
     }
     Ok(manifest)
 }
 
+/// Returns the runs of the global layout. The query nodes hash the segments of the others.
 pub fn list_placed_runs(index: &LoadedIndex) -> Vec<PlacedRun<'_>> {
-    let runs = index.manifest.runs.iter().zip(&index.tops);
-    runs.map(|(run, reserved)| PlacedRun {
-        top: &reserved.top,
+    let runs = index.global_runs.list_runs();
+    runs.map(|run| PlacedRun {
+        top: &run.top,
         region: &run.region,
         shards: &run.shards.segments,
         is_optimized: !run.shards.is_inherited,

@@ -186,7 +186,7 @@ impl<'a> Trial<'a> {
         if set.plan_refill(validator.bind_target_count(row_count)).contains(&QueryClass::Row) {
             return Ok(None);
         }
-        let searcher = &CandidateSearcher::new(validator, limits, artifacts, index, base.get_effort(), set);
+        let searcher = &CandidateSearcher::new(validator, limits, artifacts, index, base, set);
         let mut queries = set.queries.clone();
         queries.sort_by_cached_key(|query| searcher.count_unsearched_rows(query));
         let check = RecallCheck { searcher, queries: &queries, row_count, deadline: None };
@@ -264,7 +264,7 @@ fn choose_scope(
         || !(1.0 / CALIBRATION_FACTOR..CALIBRATION_FACTOR).contains(&growth)
     {
         CheckScope::Calibration
-    } else if has_changed {
+    } else if has_changed || (index.has_partitioned_layout() && !base.index.has_partitioned_layout()) {
         CheckScope::AllClasses
     } else {
         CheckScope::Rows
@@ -285,7 +285,7 @@ async fn check_recall(
         (due_scope > CheckScope::Rows).then(|| search_limits.extended_check.try_lock().ok()).flatten();
     let scope =
         if guard.is_some() || matches!(kind, EditKind::Import { .. }) { due_scope } else { CheckScope::Rows };
-    let searcher = CandidateSearcher::new(validator, search_limits, artifacts, index, base.get_effort(), set);
+    let searcher = CandidateSearcher::new(validator, search_limits, artifacts, index, base, set);
     let check = RecallCheck {
         searcher: &searcher,
         queries: &set.queries,
@@ -369,6 +369,7 @@ impl CheckOutcome {
             mean_query_recall: report.mean_query_recall.map(|recall| recall as f32),
             perturbed_query_recall: report.perturbed_query_recall.map(|recall| recall as f32),
             exclusion_query_recall: report.exclusion_query_recall.map(|recall| recall as f32),
+            partition_query_recall: report.partition_query_recall.map(|recall| recall as f32),
             max_extra_effort: boost.max_extra_effort,
             alarm: lasting_alarm.or(report.alarm),
         };

@@ -2,6 +2,7 @@
 
 mod attribute_filter;
 mod measurement;
+mod partitioned_layout;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use self::attribute_filter::{AttributeFilter, choose_attribute_filter};
 pub use self::measurement::compute_strict_recall;
 use self::measurement::{EXTRA_EFFORT_STEP, MAX_EXTRA_EFFORT, Measurement, Sample};
+pub use self::partitioned_layout::PartitionAnswer;
 use crate::validation::{QueryClass, RECALL_DEPTH, ValidationQuery};
 
 /// No index is published if stored rows are below this recall. Another class below it raises an alarm.
@@ -44,13 +46,15 @@ enum FilterKind {
     IdRange,
     /// See [`choose_attribute_filter`].
     Attribute,
+    /// See [`Searcher::search_partition`].
+    PartitionKey,
 }
 
 impl FilterKind {
     fn create_id_filter(self, class: QueryClass, neighbors: &[(RowId, f32)]) -> Option<Filter> {
         let mut ids: Vec<RowId> = neighbors.iter().map(|row| row.0.clone()).collect();
         match self {
-            Self::Unfiltered | Self::Attribute => None,
+            Self::Unfiltered | Self::Attribute | Self::PartitionKey => None,
             Self::WithoutNearest => {
                 ids.truncate(class.get_excluded_count().min(ids.len().saturating_sub(RECALL_DEPTH)));
                 (!ids.is_empty()).then(|| !Filter::id_in(ids))
@@ -121,6 +125,20 @@ pub trait Searcher: Sync {
 
     /// Returns the ids of the live rows that match `filter`, which must bound their number.
     fn select_ids(&self, filter: Filter) -> impl Future<Output = Result<Vec<RowId>>> + Send;
+
+    /// Returns whether clients' queries can read a partitioned layout.
+    fn has_partitioned_layout(&self) -> bool {
+        false
+    }
+
+    /// Searches that layout with a filter on the key of a row near `query`. Returns `None` if a search reaches its limit.
+    fn search_partition(
+        &self,
+        _query: &ValidationQuery,
+        _settings: SearchSettings,
+    ) -> impl Future<Output = Result<Option<PartitionAnswer>>> + Send {
+        std::future::ready(Ok(None))
+    }
 }
 
 /// How much one check does.
@@ -128,7 +146,7 @@ pub trait Searcher: Sync {
 pub enum CheckScope {
     /// Measures stored rows, and raises the effort if they are below their minimum.
     Rows,
-    /// Also measures the derived classes, and raises the boost likewise.
+    /// Also measures the partitioned layout and the derived classes, and raises the effort and the boost likewise.
     AllClasses,
     /// Finds the lowest settings that reach the targets.
     Calibration,
@@ -146,6 +164,7 @@ pub struct RecallReport {
     pub mean_query_recall: Option<f64>,
     pub perturbed_query_recall: Option<f64>,
     pub exclusion_query_recall: Option<f64>,
+    pub partition_query_recall: Option<f64>,
     pub alarm: Option<RecallAlarm>,
 }
 
@@ -169,12 +188,14 @@ impl<S: Searcher> RecallCheck<'_, S> {
         let (effort, mut rows) = self.raise_effort(previous.effort, scope).await?;
         let (mut settings, mut derived_recalls) = (SearchSettings { effort, ..previous }, [None; 2]);
         let mut filtered_recalls = [None; FILTERED_KINDS.len()];
+        let mut partition_query_recall = None;
         if scope >= CheckScope::AllClasses {
             let extension = async {
                 if scope == CheckScope::Calibration && effort == previous.effort {
                     self.lower_effort(&mut settings.effort, &mut rows).await?;
                 }
                 let mut settings = settings;
+                let partition_recall = self.raise_partition_effort(&mut settings.effort).await?;
                 if scope == CheckScope::Calibration {
                     settings.boost = EffortBoost::default();
                 }
@@ -182,12 +203,16 @@ impl<S: Searcher> RecallCheck<'_, S> {
                     self.raise_boost(DERIVED_KINDS, DERIVED_LIMITS, &mut settings, &rows, scope).await?;
                 let filtered =
                     self.raise_boost(FILTERED_KINDS, ROW_LIMITS, &mut settings, &rows, scope).await?;
-                Result::<_>::Ok((settings, derived, filtered))
+                Result::<_>::Ok((settings, derived, filtered, partition_recall))
             };
             match run_until_deadline(self.deadline, extension).await {
-                Some(result) => (settings, derived_recalls, filtered_recalls) = result?,
+                Some(result) => {
+                    (settings, derived_recalls, filtered_recalls, partition_query_recall) = result?
+                }
                 // The unmeasured classes may need the effort that stored rows do not.
-                None if previous.boost.max_extra_effort >= MAX_EXTRA_EFFORT => {
+                None if previous.boost.max_extra_effort >= MAX_EXTRA_EFFORT
+                    || self.searcher.has_partitioned_layout() =>
+                {
                     (scope, settings.effort) = (CheckScope::Rows, effort)
                 }
                 None => scope = CheckScope::Rows,
@@ -213,6 +238,7 @@ impl<S: Searcher> RecallCheck<'_, S> {
             mean_query_recall,
             perturbed_query_recall,
             exclusion_query_recall,
+            partition_query_recall,
             alarm,
         })
     }
@@ -235,7 +261,7 @@ impl<S: Searcher> RecallCheck<'_, S> {
         let (mut minimum, threshold) = ROW_LIMITS.get_initial_limits(scope);
         let mut measurement = self.measure_rows(effort, threshold).await?;
         while measurement.needs_more_effort(minimum) && effort < MAX_EFFORT {
-            let step = if measurement.is_below(LARGE_STEP_RECALL) { LARGE_EFFORT_STEP } else { 1 };
+            let step = choose_effort_step(&measurement);
             (effort, minimum) = ((effort + step).min(MAX_EFFORT), ROW_LIMITS.target);
             measurement = self.measure_rows(effort, minimum).await?;
         }
@@ -338,6 +364,10 @@ impl<S: Searcher> RecallCheck<'_, S> {
         filter_kind: FilterKind,
         settings: SearchSettings,
     ) -> Result<Option<Sample>> {
+        if let FilterKind::PartitionKey = filter_kind {
+            let answer = self.searcher.search_partition(query, settings).await?;
+            return Ok(answer.map(|answer| Sample::new(&answer.output, &answer.exact_distances, false)));
+        }
         let ValidationQuery { class, number, .. } = *query;
         let Some(query) = self.searcher.complete_ground_truth(query).await? else { return Ok(None) };
         let rows = query.neighbors.get_rows();
@@ -362,6 +392,10 @@ impl<S: Searcher> RecallCheck<'_, S> {
         let is_own_vector = class == QueryClass::Row && query.excluded_id.is_some();
         Ok(output.map(|output| Sample::new(&output, &distances, is_own_vector)))
     }
+}
+
+fn choose_effort_step(measurement: &Measurement) -> u8 {
+    if measurement.is_below(LARGE_STEP_RECALL) { LARGE_EFFORT_STEP } else { 1 }
 }
 
 /// Returns `None` if `deadline` passes first.

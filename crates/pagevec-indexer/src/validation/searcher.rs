@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::{
-    Attributes, DEFAULT_EFFORT, ExactQuery, Filter, IndexView, LogView, RowId, Search, SearchOutput,
-    SearchParameters, SearchRequest, SelectMode, SelectQuery,
+    Attributes, DEFAULT_EFFORT, ExactQuery, Filter, IndexView, LogView, Operator, RowId, Search,
+    SearchOutput, SearchParameters, SearchRequest, SelectMode, SelectQuery, Strategy, hash_partition_key,
 };
-use pagevec_serving::{Artifacts, Backend, LoadedIndex, ReadSet};
+use pagevec_serving::{Artifacts, Backend, LoadedIndex, LoadedVersion, ReadSet};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use tokio::sync::Semaphore;
@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use super::sampling::{RECALL_DEPTH, ValidationQuery};
 use super::set::{NeighborLists, ValidationSet};
 use crate::scheduling::retry::retry_transient;
-use crate::validation::recall_check::{CONCURRENT_QUERY_COUNT, SearchSettings, Searcher};
+use crate::validation::recall_check::{CONCURRENT_QUERY_COUNT, PartitionAnswer, SearchSettings, Searcher};
 use crate::validation::validator::Validator;
 
 /// Until a query has been compared with every run, a *wide search* of the others' codes supplies its neighbors. It counts as
@@ -33,6 +33,9 @@ const MEMORY_PER_RESCAN_BYTE: u64 = 4;
 /// The part of the memory of a search for rows that codes cannot separate. A search that needs more is repeated with the limit
 /// of a client's query, once that memory is free.
 const INITIAL_RESCAN_BYTES: u64 = MEMORY_PER_SEARCH / MEMORY_PER_RESCAN_BYTE;
+/// The ground truth of a partition with at most this many rows is an exhaustive search. That of a larger one, which must
+/// not be loaded whole, is the known neighbors that have its key.
+const MAX_EXHAUSTIVE_PARTITION_ROW_COUNT: u64 = 1 << 19;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Bounds the load that the trials of one namespace put on the query nodes.
@@ -60,12 +63,23 @@ impl SearchLimits {
     }
 }
 
+/// A validation query with a filter on one partition key.
+struct PartitionQuery {
+    request: SearchRequest,
+    view: Arc<IndexView>,
+    exact_distances: Vec<f32>,
+}
+
 pub struct CandidateSearcher<'a> {
     validator: &'a Validator,
     limits: &'a SearchLimits,
     artifacts: &'a Artifacts,
     index: &'a LoadedIndex,
     published_effort: u8,
+    /// The name of the key, if `index` has a partitioned layout.
+    partition_key: Option<&'a str>,
+    /// By query number.
+    partition_queries: Mutex<BTreeMap<u32, Arc<PartitionQuery>>>,
     /// By query number, the runs that need a wide search, and the neighbors after it.
     unsearched_runs: BTreeMap<u32, RoaringBitmap>,
     searched_lists: Mutex<NeighborLists>,
@@ -79,7 +93,7 @@ impl<'a> CandidateSearcher<'a> {
         limits: &'a SearchLimits,
         artifacts: &'a Artifacts,
         index: &'a LoadedIndex,
-        published_effort: u8,
+        base: &'a LoadedVersion,
         set: &ValidationSet,
     ) -> Self {
         Self {
@@ -87,7 +101,9 @@ impl<'a> CandidateSearcher<'a> {
             limits,
             artifacts,
             index,
-            published_effort,
+            published_effort: base.get_effort(),
+            partition_key: base.get_schema().get_partition_key().filter(|_| index.has_partitioned_layout()),
+            partition_queries: Mutex::default(),
             unsearched_runs: set.list_unsearched_runs(&index.manifest),
             searched_lists: Mutex::default(),
             is_overloaded: AtomicBool::new(false),
@@ -105,6 +121,33 @@ impl<'a> CandidateSearcher<'a> {
 
     pub fn into_searched_lists(self) -> NeighborLists {
         self.searched_lists.into_inner()
+    }
+
+    /// Confines `query` to the value of the attribute `name` in a row near it. Returns `None` if a search reaches its limit.
+    async fn create_partition_query(
+        &self,
+        name: &str,
+        query: &ValidationQuery,
+    ) -> Result<Option<PartitionQuery>> {
+        let value = self.read_nearest_attributes(&query.exact).await?.get(name).cloned();
+        let runs = self.index.run_set.select_key_runs([hash_partition_key(value.as_ref())].into());
+        let view = self.index.open_view(&runs);
+        let filter = Filter::Compare { attribute: name.to_owned(), operator: Operator::Eq, value };
+        let request =
+            SearchRequest { filter: Some(filter.clone()), ..create_request(&query.exact, RECALL_DEPTH) };
+        let exact_distances = if runs.count_candidate_rows() <= MAX_EXHAUSTIVE_PARTITION_ROW_COUNT {
+            let request = SearchRequest { strategy: Strategy::Exhaustive, ..request.clone() };
+            let create_search = |_| Search::new(view.clone(), request.clone(), self.published_effort);
+            let Some(output) = self.run_search(1, create_search).await? else { return Ok(None) };
+            output.hits.iter().map(|hit| hit.distance).collect()
+        } else {
+            let Some(exact) = self.complete_ground_truth(query).await? else { return Ok(None) };
+            let rows = exact.neighbors.get_rows();
+            let known_rows = Filter::id_in(rows.iter().map(|(id, _)| id.clone()).collect());
+            let matching_ids = self.select_ids(Filter::And(vec![known_rows, filter])).await?;
+            rows.iter().filter(|(id, _)| matching_ids.contains(id)).map(|&(_, distance)| distance).collect()
+        };
+        Ok(Some(PartitionQuery { request, view, exact_distances }))
     }
 
     /// Returns `None` if a client's query would be refused as invalid.
@@ -193,6 +236,33 @@ impl Searcher for CandidateSearcher<'_> {
         let (SearchSettings { effort, boost }, request) =
             (settings, SearchRequest { filter, ..create_request(query, RECALL_DEPTH) });
         self.run_search(1, |view| Search::with_boost(view, request.clone(), effort, boost)).await
+    }
+
+    fn has_partitioned_layout(&self) -> bool {
+        self.partition_key.is_some()
+    }
+
+    async fn search_partition(
+        &self,
+        query: &ValidationQuery,
+        SearchSettings { effort, boost }: SearchSettings,
+    ) -> Result<Option<PartitionAnswer>> {
+        let Some(name) = self.partition_key else { return Ok(None) };
+        let known_query = self.partition_queries.lock().get(&query.number).cloned();
+        let partition_query = match known_query {
+            Some(known_query) => known_query,
+            None => {
+                let Some(new_query) = self.create_partition_query(name, query).await? else {
+                    return Ok(None);
+                };
+                self.partition_queries.lock().entry(query.number).or_insert(new_query.into()).clone()
+            }
+        };
+        let PartitionQuery { request, view, exact_distances } = &*partition_query;
+        self.validator.environment.count_event_if(true, "validation search of a partition");
+        let output =
+            self.run_search(1, |_| Search::with_boost(view.clone(), request.clone(), effort, boost)).await?;
+        Ok(output.map(|output| PartitionAnswer { output, exact_distances: exact_distances.clone() }))
     }
 
     /// Other attributes can have large columns, which the query nodes would load only for the check.

@@ -103,6 +103,7 @@ mod tests {
                 mean_query_recall: None,
                 perturbed_query_recall: None,
                 exclusion_query_recall: None,
+                partition_query_recall: None,
                 max_extra_effort: 0,
                 alarm: None,
             });

@@ -3,6 +3,7 @@
 //! Pages outside the page set are evicted first, but not before their memory is needed, so queries on
 //! the previous manifest or membership still find them.
 
+mod active_keys;
 mod moved_segments;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::active_keys::ActiveKeys;
 use super::locator::SegmentLocator;
 use super::pages::{LoadCause, NamespaceKey, PageKey, PageLoader, SegmentLoad, SegmentPage};
 use super::placement::{BROADCAST_MEMORY_RATIO, MAX_MEMORY_FILL_RATIO, MEMORY_FILL_RATIO};
@@ -43,6 +45,9 @@ const MEMBERSHIP_SETTLING_DELAY: Duration = Duration::from_secs(3);
 const RELEASE_DELAY: Duration = Duration::from_secs(20);
 /// How long the pages of a candidate manifest are protected if it is never published.
 const CANDIDATE_LIFETIME: Duration = Duration::from_secs(300);
+/// How long a segment of the partitioned layout stays cached at most if none of its keys is active. Flushes and recall
+/// checks load such segments.
+const INACTIVE_SEGMENT_LIFETIME: Duration = Duration::from_secs(60);
 /// The least time between two refreshes of a namespace that subqueries trigger.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Second replicas are loaded up to this part of the cache. It exceeds what placement assigns, because the key index
@@ -93,6 +98,8 @@ pub struct SegmentCache {
     pub(super) source: Arc<dyn RunSetSource>,
     changes: Mutex<UnboundedReceiver<RunSetChange>>,
     residency: RwLock<Residency>,
+    /// By namespace.
+    active_keys: Mutex<BTreeMap<Arc<str>, ActiveKeys>>,
     warming_bytes_per_second: u64,
     next_warming_start: tokio::sync::Mutex<Instant>,
     subquery_count: AtomicU64,
@@ -115,10 +122,12 @@ impl SegmentCache {
             source,
             changes: Mutex::new(changes),
             residency: RwLock::default(),
+            active_keys: Mutex::default(),
             warming_bytes_per_second,
             next_warming_start: tokio::sync::Mutex::new(Instant::now()),
             subquery_count: AtomicU64::new(0),
         });
+        cache.register_key_handlers();
         let subscriber = cache.clone();
         cache.cluster.spawn(poll_fn(move |context| {
             let mut changes = subscriber.changes.lock();
@@ -286,12 +295,14 @@ impl SegmentCache {
             / (MEMORY_FILL_RATIO * nodes.iter().map(|node| node.memory_bytes as f64).sum::<f64>()).max(1.0)
     }
 
-    /// Returns the number of segments that are assigned to the local node, and how many of them are not in memory.
+    /// Returns the number of resident segments of the local node, and how many of them are not in memory.
     pub fn count_assigned_segments(&self) -> (usize, usize) {
         let page_sets: Vec<_> =
             self.residency.read().namespaces.values().map(|active| active.page_set.clone()).collect();
         let pages = page_sets.iter().flat_map(|page_set| page_set.iter());
-        let segments = pages.filter(|(_, (page, _))| matches!(page, Page::Segment(_)));
+        let segments = pages.filter(|(_, (page, retention))| {
+            matches!(page, Page::Segment(_)) && *retention > Retention::Transient
+        });
         (segments.clone().count(), segments.filter(|(key, _)| !self.loader.cache.contains(key)).count())
     }
 
@@ -371,21 +382,21 @@ impl SegmentCache {
     fn compute_page_set(&self, run_set: &RunSet) -> PageSet {
         let routes = self.locator.get_routes(run_set);
         let mut page_set = PageSet::new();
-        for address in run_set.list_segments() {
+        for address in run_set.list_resident_segments().chain(self.list_active_segments(run_set)) {
             let ranks = [&routes.serving, &routes.target].into_iter().filter_map(|assignment| {
                 assignment.get_owners(address).position(|owner| self.cluster.is_local(&owner.member))
             });
             let Some(rank) = ranks.min() else { continue };
-            let retention = if rank == 0 { Retention::Primary } else { Retention::Secondary };
+            let run = &run_set.get_runs()[address.run_index];
+            let first_retention = if run.is_resident() { Retention::Primary } else { Retention::Transient };
+            let retention =
+                if rank == 0 { first_retention } else { first_retention.min(Retention::Secondary) };
             let page = Page::Segment(run_set.get_segment(address).into());
             page_set.insert(run_set.get_page_key(address), (page, retention));
             for extent in run_set.list_overlay_pages(address, |_| true) {
-                page_set.insert(
-                    run_set.namespace.get_page_key(extent),
-                    (Page::Overlay(extent), Retention::Primary),
-                );
+                page_set
+                    .insert(run_set.namespace.get_page_key(extent), (Page::Overlay(extent), first_retention));
             }
-            let run = &run_set.get_runs()[address.run_index];
             if let Some(artifact_id) = run.deletes.get_stored_id() {
                 // A bitmap takes at most 2 bytes per position and 8 per container of 65,536 positions.
                 let max_bytes = 2 * run.deletes.get_count() + 8 * u64::from((run.info.row_count >> 16) + 2);
@@ -574,7 +585,8 @@ impl SegmentCache {
         let protected_bytes: u64 = usage.bytes_by_retention[retention as usize..].iter().sum();
         let limit_bytes = match retention {
             Retention::Secondary => (usage.capacity_bytes as f64 * MAX_SECONDARY_FILL_RATIO) as u64,
-            Retention::Primary | Retention::Transient => usage.capacity_bytes,
+            Retention::Primary => usage.capacity_bytes,
+            Retention::Transient => (usage.capacity_bytes as f64 * MAX_MEMORY_FILL_RATIO) as u64,
         };
         protected_bytes + usage.reserved_bytes + self.loader.get_loading_bytes() + memory_bytes <= limit_bytes
     }
@@ -592,8 +604,24 @@ impl SegmentCache {
         let retention = retention.filter(|&retention| {
             retention == Retention::Primary || self.has_room(page.memory_bytes, retention)
         });
-        let cause = if priority == Priority::Query { LoadCause::Demand } else { LoadCause::Background };
-        self.loader.start_segment_load(namespace, page, retention.unwrap_or(Retention::Transient), cause)
+        self.loader.start_segment_load(
+            namespace,
+            page,
+            retention.unwrap_or(Retention::Transient),
+            priority.into(),
+        )
+    }
+
+    /// Loads a segment of the partitioned layout that a subquery waits for.
+    pub(super) fn load_transient(
+        self: &Arc<Self>,
+        namespace: &NamespaceKey,
+        page: SegmentPage,
+        priority: Priority,
+    ) -> Result<SegmentLoad> {
+        let keys = vec![namespace.get_segment_key(page)];
+        self.visit_unowned_later(namespace.name.clone(), keys, INACTIVE_SEGMENT_LIFETIME, Self::remove_page);
+        self.loader.start_segment_load(namespace, page, Retention::Transient, priority.into())
     }
 
     /// Loads a segment for a recall check, whose other searches need it too. A segment outside the page set is cached

@@ -22,6 +22,7 @@ use pagevec_storage::{Budget, HedgePolicy, LatencyTracker, send_hedged};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::cache::SegmentCache;
 use super::config::SegmentsConfig;
 use super::filter_leases::{MAX_UNRESERVED_FILTER_BYTES, call_under_lease};
 use super::fleet::Owner;
@@ -91,6 +92,7 @@ pub struct SegmentClient {
     cluster: Arc<Cluster>,
     locator: Arc<SegmentLocator>,
     loader: Arc<PageLoader>,
+    cache: Arc<SegmentCache>,
     key_client: KeyClient,
     hedging: Mutex<HedgeControl>,
     pub(crate) traffic_sampler: Arc<TrafficSampler>,
@@ -103,6 +105,7 @@ impl SegmentClient {
         cluster: Arc<Cluster>,
         locator: Arc<SegmentLocator>,
         loader: Arc<PageLoader>,
+        cache: Arc<SegmentCache>,
         config: SegmentsConfig,
     ) -> Self {
         Self {
@@ -110,6 +113,7 @@ impl SegmentClient {
             cluster,
             locator,
             loader,
+            cache,
             hedging: Mutex::default(),
             traffic_sampler: Arc::default(),
             call_counter: metrics::counter!("pagevec_subqueries_total"),
@@ -131,6 +135,9 @@ impl SegmentClient {
             segment_index: segment_index as usize,
         };
         let get_address = |task: &SegmentTask| find_address(task.run_index, task.segment_index);
+        if let Some(key_hashes) = view.get_key_hashes().filter(|_| !query.is_background()) {
+            self.cache.record_key_traffic(&run_set.namespace.name, key_hashes);
+        }
         let mut empty_reply = None;
         if tasks.len() > self.key_client.config.max_unindexed_task_count
             && (query.get_bound().is_none() || query.parameters.is_exhaustive)
@@ -166,6 +173,9 @@ impl SegmentClient {
         mut query: SelectQuery,
         log_mask: Option<LogMask>,
     ) -> Result<SelectReply> {
+        if let Some(key_hashes) = &runs.key_hashes {
+            self.cache.record_key_traffic(&runs.get_run_set().namespace.name, key_hashes);
+        }
         let tasks = self.key_client.plan_select(runs, &mut query).boxed().await;
         metrics::counter!("pagevec_select_tasks_total").increment(tasks.len() as u64);
         let has_probes = tasks.last().is_some_and(|(_, probes)| !probes.is_empty());

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::cache::SegmentCache;
 use super::config::SegmentsConfig;
 use super::locator::SegmentLocator;
+use super::run_set::RunSet;
 use super::source::RunSetSource;
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -149,6 +150,14 @@ impl Handover {
             }
             Err(error) => tracing::warn!(%error, "warming failed; segments will be loaded on demand"),
             Ok(()) => {}
+        }
+        let has_partitioned_runs =
+            |run_set: &Arc<RunSet>| run_set.get_runs().iter().any(|run| !run.is_resident());
+        if self.segment_cache.list_active_run_sets().iter().any(has_partitioned_runs)
+            && self.segment_cache.copy_active_keys(peers).await
+            && let Err(error) = self.clone().warm_segments(Vec::new()).await
+        {
+            tracing::warn!(%error, "warming failed; the segments of partition keys will be loaded on demand");
         }
         // The load bound also moves some segments between the other nodes.
         self.cluster.broadcast(peers.to_vec(), WarmSegments(Vec::new()), self.config.drain_timeout).await;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagevec_cluster::{Cluster, Member};
 use pagevec_index::{Filter, ID_FIELD, IdProbe, KeyShard, RequiredKeys, SegmentPruner, SelectQuery};
+use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::config::SegmentsConfig;
@@ -18,6 +19,9 @@ use super::run_selection::RunSelection;
 use super::run_set::{RunSet, SegmentAddress};
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+/// A select of ids in cold runs polls the key index at this interval, while that covers a further one within the timeout.
+const COVERAGE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const COVERAGE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A shard reports no more matches for attribute values than this, plus one per value.
 const MAX_ATTRIBUTE_MATCH_COUNT: usize = 8192;
 /// The runs whose key indexes decide which attribute of a filter is the most selective.
@@ -58,8 +62,9 @@ impl KeyClient {
     ) -> Vec<(SegmentAddress, Vec<IdProbe>)> {
         let run_set = selection.get_run_set();
         let run_indexes = selection.get_run_indexes().iter().copied();
-        let (pruner, runs) =
-            (SegmentPruner::new(query.filter.as_ref(), &run_set.patched_attributes), run_set.get_runs());
+        let pruner = SegmentPruner::new(query.filter.as_ref(), &run_set.patched_attributes)
+            .with_key_hashes(selection.key_hashes.as_ref());
+        let runs = run_set.get_runs();
         if let Some(positions) = query.get_positions() {
             let addresses = runs.iter().enumerate().flat_map(|(run_index, run)| {
                 let positions = positions.get(&run.info.id).into_iter().flatten();
@@ -76,6 +81,9 @@ impl KeyClient {
         let has_many_tasks =
             run_indexes.clone().flat_map(list_tasks).nth(self.config.max_unindexed_task_count).is_some();
         let candidates = match &query.filter {
+            Some(filter @ Filter::IdIn(_)) if has_many_tasks => {
+                self.wait_for_candidates(selection, filter).await
+            }
             Some(filter) if has_many_tasks => self.find_candidates(run_set, filter).await,
             _ => None,
         };
@@ -95,6 +103,28 @@ impl KeyClient {
         }
         tasks.extend(probes);
         tasks
+    }
+
+    /// Like [`Self::find_candidates`], but waits until the key index covers the runs of `selection` that are not resident.
+    /// Otherwise a flush would load all of their segments to find a few ids.
+    async fn wait_for_candidates(&self, selection: &RunSelection, filter: &Filter) -> Option<KeyCandidates> {
+        let mut min_uncovered_count = usize::MAX;
+        let mut progress_time = Instant::now();
+        loop {
+            let candidates = self.find_candidates(selection.get_run_set(), filter).await?;
+            let runs = selection.get_run_indexes().iter().zip(selection.list_runs());
+            let uncovered_count = runs
+                .filter(|&(&run_index, run)| candidates.is_uncovered[run_index] && !run.is_resident())
+                .count();
+            if uncovered_count < min_uncovered_count {
+                min_uncovered_count = uncovered_count;
+                progress_time = Instant::now();
+            }
+            if uncovered_count == 0 || progress_time.elapsed() >= COVERAGE_TIMEOUT {
+                return Some(candidates);
+            }
+            sleep(COVERAGE_POLL_INTERVAL).await;
+        }
     }
 
     /// Looks up the values that `filter` requires, with one call per shard that has any. Returns `None` if it

@@ -51,7 +51,7 @@ impl SegmentLocator {
             members.push(node.map(|node| target.fleet.owners[usize::from(node)].member.clone()));
         }
         let mut shards = vec![Vec::new(); run_set.get_runs().len()];
-        for address @ SegmentAddress { run_index, .. } in run_set.list_segments() {
+        for address @ SegmentAddress { run_index, .. } in run_set.list_resident_segments() {
             shards[run_index].push(match target.is_broadcast(address) {
                 true => Vec::new(),
                 false => target.get_owner_indexes(address).map(|node| node_shards[node]).collect(),
@@ -68,7 +68,7 @@ impl SegmentLocator {
             owners.map(|owner| self.cluster.get_health(&owner.member) != Health::Suspected).collect();
         let count_replicas =
             |address| serving.get_owner_indexes(address).filter(|&node| is_live[node]).count();
-        run_set.list_segments().map(count_replicas).min()
+        run_set.list_resident_segments().map(count_replicas).min()
     }
 
     pub(super) fn get_routes(&self, run_set: &RunSet) -> Arc<Routes> {

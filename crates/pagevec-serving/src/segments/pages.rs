@@ -91,6 +91,13 @@ pub enum LoadCause {
     Background,
 }
 
+impl From<Priority> for LoadCause {
+    /// Returns the cause of a load that a subquery with `priority` starts.
+    fn from(priority: Priority) -> Self {
+        if priority == Priority::Query { Self::Demand } else { Self::Background }
+    }
+}
+
 pub type SegmentLoad = SharedLoad<Result<Arc<Segment>>>;
 
 pub struct PageLoader {

@@ -202,6 +202,23 @@ impl Placer {
             .collect()
     }
 
+    /// Returns the replicas of something that `hash` identifies, and that takes no reserved memory. A change of the nodes
+    /// moves only the replicas that it must.
+    pub fn hash_replicas(&self, hash: u64) -> Replicas {
+        let scores = self.slots.iter().zip(&self.memory_bytes).map(|(&slot, &memory_bytes)| {
+            (compute_rendezvous_score(slot, hash) as f32 / memory_bytes as f32).to_bits()
+        });
+        let scores = Vec::from_iter(scores);
+        let mut replicas = Replicas::new();
+        for _ in 0..self.replica_count {
+            let nodes = (0..scores.len() as u16).filter(|node| !replicas.contains(node));
+            replicas.extend(
+                nodes.min_by_key(|&node| (self.shares_zone(node, &replicas), scores[usize::from(node)])),
+            );
+        }
+        replicas
+    }
+
     fn shares_zone(&self, node: u16, replicas: &[u16]) -> bool {
         let zone = &self.zones[usize::from(node)];
         zone.is_some() && replicas.iter().any(|&other| self.zones[usize::from(other)] == *zone)

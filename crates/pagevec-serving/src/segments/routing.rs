@@ -190,6 +190,12 @@ impl<'a, 'b> ReplicaRouter<'a, 'b> {
         is_preferred: Option<&[bool]>,
     ) -> Option<(Choices, MissPolicy)> {
         let Routes { serving, target, previous, .. } = self.routes;
+        if !self.exclusions.is_hedge && !self.run_set.get_runs()[address.run_index].is_resident() {
+            return Some((
+                Choices::from_elem(self.find_transient_replica(address)?, 1),
+                MissPolicy::LoadTransient,
+            ));
+        }
         // A cold segment may have too many replicas to ask each of them before it is loaded.
         if self.exclusions.missed.len() >= MAX_MISS_COUNT
             && !self.exclusions.is_hedge
@@ -235,6 +241,22 @@ impl<'a, 'b> ReplicaRouter<'a, 'b> {
         } else {
             Some((replicas, MissPolicy::Report))
         }
+    }
+
+    /// Returns the node for a segment that is in memory only by traffic. That is the first replica while it is
+    /// available, so the others are evicted first when memory is short.
+    fn find_transient_replica(&mut self, address: SegmentAddress) -> Option<usize> {
+        let owners = self.routes.serving.get_owners(address);
+        let nodes = Choices::from_iter(owners.map(|owner| self.observe_node(owner)));
+        let find_available =
+            |router: &Self, health| nodes.iter().copied().find(|&node| router.is_available(node, health));
+        find_available(self, self.avoided_health).or_else(|| find_available(self, Health::Suspected)).or_else(
+            || {
+                let (choices, _) =
+                    self.find_substitute(address).or_else(|| self.find_loading_replica(address, true))?;
+                Some(choices[0])
+            },
+        )
     }
 
     /// Those of `owners` that are in a better state than `avoided_health`, and not known to lack the segment.

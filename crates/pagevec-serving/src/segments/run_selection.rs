@@ -1,11 +1,12 @@
 //! The runs of a manifest that one operation reads. A namespace with a partition key has each row in two layouts, so an
 //! operation must choose between one of them and both. See `journal/partition-key.md`.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use pagevec_catalog::Layout;
-use pagevec_index::{IndexView, Metric};
+use pagevec_catalog::{Layout, can_region_hold_key};
+use pagevec_index::{IndexView, Metric, SegmentPruner};
 
 use super::run_set::{RunSet, RunState};
 
@@ -14,6 +15,8 @@ use super::run_set::{RunSet, RunState};
 pub struct RunSelection {
     run_set: Arc<RunSet>,
     run_indexes: Arc<[usize]>,
+    /// The sorted hashes of the partition keys to which the filter of the operation is confined.
+    pub(super) key_hashes: Option<Arc<[u64]>>,
 }
 
 impl RunSet {
@@ -27,9 +30,27 @@ impl RunSet {
         self.select_runs(|run| Layout::Global.contains_region(&run.region))
     }
 
+    /// Selects the runs of [`Layout::Partitioned`], which have each live row once if that layout is complete.
+    pub(crate) fn select_partitioned_runs(self: &Arc<Self>) -> RunSelection {
+        self.select_runs(|run| Layout::Partitioned.contains_region(&run.region))
+    }
+
+    /// Selects those of them that can hold a key with one of `key_hashes`.
+    pub fn select_key_runs(self: &Arc<Self>, key_hashes: BTreeSet<u64>) -> RunSelection {
+        let selection = self.select_runs(|run| {
+            Layout::Partitioned.contains_region(&run.region)
+                && key_hashes.iter().any(|&key_hash| can_region_hold_key(&run.region, key_hash))
+        });
+        RunSelection { key_hashes: Some(key_hashes.into_iter().collect()), ..selection }
+    }
+
     fn select_runs(self: &Arc<Self>, is_selected: impl Fn(&RunState) -> bool) -> RunSelection {
         let runs = self.get_runs().iter().enumerate().filter(|(_, run)| is_selected(run));
-        RunSelection { run_set: self.clone(), run_indexes: runs.map(|(run_index, _)| run_index).collect() }
+        RunSelection {
+            run_set: self.clone(),
+            run_indexes: runs.map(|(run_index, _)| run_index).collect(),
+            key_hashes: None,
+        }
     }
 }
 
@@ -42,7 +63,12 @@ impl RunSelection {
 
     /// Returns the runs at the offsets `range` of this selection.
     pub fn slice_runs(&self, range: Range<usize>) -> Self {
-        Self { run_set: self.run_set.clone(), run_indexes: self.run_indexes[range].into() }
+        Self { run_indexes: self.run_indexes[range].into(), ..self.clone() }
+    }
+
+    /// Returns whether `other` is a clone of this selection.
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.run_indexes, &other.run_indexes)
     }
 
     /// Returns the view for a search of these runs. It has no graph over them.
@@ -51,6 +77,17 @@ impl RunSelection {
         IndexView::new(metric, dimension, tops.collect())
             .with_shards(self.list_runs().map(|run| run.shards.segments.clone()).collect())
             .with_patched_attributes(self.run_set.patched_attributes.clone())
+            .with_key_hashes(self.key_hashes.clone())
+    }
+
+    /// Returns the number of rows in the segments that can hold the selected keys, deleted ones included.
+    pub fn count_candidate_rows(&self) -> u64 {
+        let pruner = SegmentPruner::new(None, &self.run_set.patched_attributes)
+            .with_key_hashes(self.key_hashes.as_ref());
+        let segments = self
+            .list_runs()
+            .flat_map(|run| pruner.list_segments(&run.top).map(|index| &run.top.get_segments()[index]));
+        segments.map(|segment| u64::from(segment.row_count)).sum()
     }
 
     pub fn count_runs(&self) -> usize {

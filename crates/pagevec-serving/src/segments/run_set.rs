@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagevec_catalog::{DeleteSet, Overlay, RegionPath, ShardAssignment};
+use pagevec_catalog::{DeleteSet, Layout, Overlay, RegionPath, ShardAssignment, can_region_hold_key};
 use pagevec_index::{CodeWidth, IndexView, PatchedAttributes, RunInfo, RunShards, RunTop, SegmentInfo};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -24,6 +24,14 @@ pub struct RunState {
     pub deletes: DeleteSet,
     pub overlay: Overlay,
     pub shards: ShardAssignment,
+}
+
+impl RunState {
+    /// Returns whether the segments are always in memory, and have shards. Those of the partitioned layout are in memory
+    /// only while their keys have traffic, and are hashed over the nodes.
+    pub(super) fn is_resident(&self) -> bool {
+        Layout::Global.contains_region(&self.region)
+    }
 }
 
 /// Identifies a segment within a [`RunSet`].
@@ -119,9 +127,30 @@ impl RunSet {
     }
 
     pub(super) fn list_segments(&self) -> impl Iterator<Item = SegmentAddress> + Clone {
-        self.runs.iter().enumerate().flat_map(|(run_index, run)| {
+        self.list_segments_of_runs(|_| true)
+    }
+
+    fn list_segments_of_runs(
+        &self,
+        is_listed: impl Fn(&RunState) -> bool + Clone,
+    ) -> impl Iterator<Item = SegmentAddress> + Clone {
+        self.runs.iter().enumerate().filter(move |(_, run)| is_listed(run)).flat_map(|(run_index, run)| {
             (0..run.top.get_segments().len())
                 .map(move |segment_index| SegmentAddress { run_index, segment_index })
+        })
+    }
+
+    pub(super) fn list_resident_segments(&self) -> impl Iterator<Item = SegmentAddress> + Clone {
+        self.list_segments_of_runs(|run| run.is_resident())
+    }
+
+    /// Returns the segments of the partitioned layout alone that may hold the key with `key_hash`.
+    pub(super) fn list_key_segments(&self, key_hash: u64) -> impl Iterator<Item = SegmentAddress> {
+        self.list_segments_of_runs(move |run| {
+            !run.is_resident() && can_region_hold_key(&run.region, key_hash)
+        })
+        .filter(move |address| {
+            self.runs[address.run_index].top.get_key_hash_range(address.segment_index).contains(&key_hash)
         })
     }
 

@@ -346,6 +346,9 @@ impl SegmentServer {
         let load_segment = async {
             match segment {
                 Some(segment) => Ok(segment),
+                None if item.miss_policy == MissPolicy::LoadTransient => {
+                    self.segment_cache.load_transient(namespace, item.page, scope.priority)?.await
+                }
                 None if operation.is_background() => {
                     self.segment_cache.load_for_recall_check(namespace, item.page)?.await
                 }

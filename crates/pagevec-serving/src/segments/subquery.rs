@@ -194,6 +194,8 @@ pub enum MissPolicy {
     Load,
     /// The same, but fail unless it fits beside the assigned pages. The first replica has failed.
     LoadWithoutEviction,
+    /// Load it without evicting a resident segment, and then execute. It belongs to the partitioned layout.
+    LoadTransient,
 }
 
 /// Names immutable pages and the deletes to apply, so an owner needs to know no version.

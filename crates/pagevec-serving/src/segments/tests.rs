@@ -241,8 +241,13 @@ impl Fixture {
             source: source.clone(),
             config,
         });
-        let client =
-            SegmentClient::new(cluster.clone(), locator.clone(), loader.clone(), self.config.clone());
+        let client = SegmentClient::new(
+            cluster.clone(),
+            locator.clone(),
+            loader.clone(),
+            cache.clone(),
+            self.config.clone(),
+        );
         let node = TestNode { cluster, loader, locator, source, cache, client, handover, run_set };
         node.handover.join().await.unwrap();
         while !node.handover.is_warm() {

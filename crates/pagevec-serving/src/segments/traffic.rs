@@ -23,7 +23,7 @@ const MIN_TASK_COUNT: u32 = 256;
 /// The work of a task beside its scan, in scanned codes.
 pub(super) const CODES_PER_TASK: u64 = 256;
 
-/// The first search tasks of one coordinator in one period. It omits the segments that are on every node.
+/// The first search tasks of one coordinator in one period. It omits the segments that have no shards.
 #[derive(Default, Serialize, Deserialize)]
 pub struct TrafficSample {
     pub namespace: Arc<str>,
@@ -56,7 +56,10 @@ impl TrafficSampler {
         if sample.task_count >= SAMPLED_TASK_COUNT {
             return;
         }
-        for (address, code_count) in tasks.filter(|&(address, _)| !routes.serving.is_broadcast(address)) {
+        let has_shards = |address: SegmentAddress| {
+            run_set.get_runs()[address.run_index].is_resident() && !routes.serving.is_broadcast(address)
+        };
+        for (address, code_count) in tasks.filter(|&(address, _)| has_shards(address)) {
             let load = (CODES_PER_TASK + code_count) as f32;
             let key = (run_set.get_runs()[address.run_index].info.id, address.segment_index as u32);
             sample.task_count += 1;

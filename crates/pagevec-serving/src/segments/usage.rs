@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 
 use super::run_set::RunState;
 
-/// Totals over a placement table.
+/// Totals over a placement table. They include the top layers of all runs, but only resident segments.
 #[derive(Default)]
 pub struct MemoryUsage {
     pub size: IndexSize,
@@ -21,12 +21,15 @@ pub struct MemoryUsage {
 impl MemoryUsage {
     pub(super) fn measure(runs: &[RunState]) -> Self {
         let (mut usage, mut basis_ids) = (Self::default(), FxHashSet::default());
-        for RunState { top, info, shards, overlay, .. } in runs {
+        for run @ RunState { top, info, shards, overlay, .. } in runs {
             let overlay_bytes = overlay.count_stored_bytes();
             let is_new_basis = top.get_basis_info().is_some_and(|info| basis_ids.insert(info.id));
             let basis_bytes =
                 top.get_basis().filter(|_| is_new_basis).map_or(0, |basis| basis.get_memory_bytes());
             usage.size.top_bytes += (top.get_memory_bytes() + basis_bytes) as u64;
+            if !run.is_resident() {
+                continue;
+            }
             for (bytes, width) in usage.size.segment_bytes.iter_mut().zip(CodeWidth::ALL) {
                 *bytes += info.compute_memory_bytes(width) + overlay_bytes;
             }

@@ -418,6 +418,7 @@ impl VersionCache {
             view: Arc::new(view),
             run_set,
             live_row_count: manifest.count_live_rows(&[]),
+            is_partitioned_layout_complete: manifest.is_partitioned_layout_complete(),
             manifest,
             tops,
         }))

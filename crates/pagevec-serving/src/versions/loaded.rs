@@ -22,6 +22,7 @@ pub struct LoadedIndex {
     pub global_runs: RunSelection,
     pub view: Arc<IndexView>,
     pub live_row_count: u64,
+    pub(super) is_partitioned_layout_complete: bool,
 }
 
 /// A top layer that counts toward the memory budget for as long as any version uses it.
@@ -53,11 +54,6 @@ pub struct LoadedVersion {
 impl LoadedVersion {
     pub fn get_schema(&self) -> &Schema {
         self.head.schema.as_ref().expect("a snapshot is loaded only for a head with a schema")
-    }
-
-    /// Returns runs that have each indexed match of the conformed `filter` once.
-    pub fn select_runs(&self, _filter: Option<&Filter>) -> RunSelection {
-        self.index.global_runs.clone()
     }
 
     /// Returns the state after the first `entry_count` log entries, for their flush. It is no published version.

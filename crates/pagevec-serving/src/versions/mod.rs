@@ -3,6 +3,7 @@
 mod cache;
 mod candidates;
 mod detached_load;
+mod layout_choice;
 mod load_limits;
 mod loaded;
 mod log_prefix;

@@ -495,6 +495,7 @@ mod tests {
                 mean_query_recall: Some(0.97),
                 perturbed_query_recall: Some(0.97),
                 exclusion_query_recall: Some(0.97),
+                partition_query_recall: None,
                 max_extra_effort: 2,
                 alarm: None,
                 effort,

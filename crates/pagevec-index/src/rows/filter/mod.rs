@@ -9,6 +9,7 @@ mod id_set;
 mod matcher;
 mod paged;
 mod patched;
+mod required_values;
 mod resolve;
 mod text;
 

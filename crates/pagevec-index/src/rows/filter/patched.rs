@@ -95,7 +95,7 @@ impl Filter {
     }
 
     /// Returns a set that has the id of every matching row, if the filter requires one.
-    pub(crate) fn find_required_ids(&self) -> Option<&IdSet> {
+    pub fn find_required_ids(&self) -> Option<&IdSet> {
         match self {
             Self::And(children) => children.iter().find_map(Self::find_required_ids),
             Self::IdIn(set) if !set.has_digests() => Some(set),

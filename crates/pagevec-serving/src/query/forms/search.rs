@@ -144,8 +144,10 @@ impl QueryService {
             }
             filter => filter.map(|filter| ScanFilter::new(filter, &version.log)).transpose()?,
         };
-        let (view, effort, boost) = (&version.index.view, version.get_effort(), version.get_boost());
-        Ok(Search::with_boost(view.clone(), request, effort, boost).with_filter(filter).with_offset(offset))
+        let view = version.index.open_view(&version.select_runs(request.filter.as_ref()));
+        Ok(Search::with_boost(view, request, version.get_effort(), version.get_boost())
+            .with_filter(filter)
+            .with_offset(offset))
     }
 
     /// Finds the nearest rows in exactly `version`.

@@ -146,6 +146,7 @@ pub async fn list_versions(
             "mean_query_recall": publication.mean_query_recall.map(widen_recall),
             "perturbed_query_recall": publication.perturbed_query_recall.map(widen_recall),
             "exclusion_query_recall": publication.exclusion_query_recall.map(widen_recall),
+            "partition_query_recall": publication.partition_query_recall.map(widen_recall),
             "effort": publication.effort,
             "max_extra_effort": publication.max_extra_effort,
             "alarm": publication.alarm,
@@ -156,11 +157,18 @@ pub async fn list_versions(
     Ok(Json(json!({"index_version": description.version, "versions": versions.collect::<Vec<_>>()})))
 }
 
+#[derive(Deserialize)]
+pub struct WarmingParameters {
+    partition_key: Option<String>,
+}
+
 pub async fn warm_namespace(
     State(state): State<ApiState>,
     ReadAccess(scope): ReadAccess,
+    parameters: Result<Query<WarmingParameters>, QueryRejection>,
 ) -> Result<(StatusCode, Json<JsonValue>), ApiError> {
-    state.node.warm_namespace(&scope).await?;
+    let Query(parameters) = parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
+    state.node.warm_namespace(&scope, parameters.partition_key.as_deref()).await?;
     Ok((
         StatusCode::ACCEPTED,
         Json(json!({"status": "ACCEPTED", "message": "the namespace is being loaded"})),

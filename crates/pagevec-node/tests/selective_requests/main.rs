@@ -1,5 +1,7 @@
 //! Segment task counts of selective requests, and deletes in steps, on real nodes in virtual time.
 
+mod partition_key;
+
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -40,6 +42,9 @@ fn create_vector(index: u64) -> Vec<f32> {
 struct Deployment {
     nodes: Vec<Arc<Node>>,
     metrics: PrometheusHandle,
+    bucket: Arc<InMemory>,
+    network: Arc<MemoryNetwork>,
+    configure: fn(&mut NodeConfig),
     create_id: fn(u64) -> RowId,
     _recorder_guard: metrics::LocalRecorderGuard<'static>,
 }
@@ -47,28 +52,37 @@ struct Deployment {
 impl Deployment {
     /// Starts three nodes, and indexes `ROW_COUNT` rows. `configure` changes the settings of each node.
     async fn start(create_id: fn(u64) -> RowId, configure: fn(&mut NodeConfig)) -> Self {
+        let deployment = Self::start_empty(create_id, configure).await;
+        deployment.upsert_and_index(0..ROW_COUNT).await;
+        deployment
+    }
+
+    async fn start_empty(create_id: fn(u64) -> RowId, configure: fn(&mut NodeConfig)) -> Self {
         let recorder = Box::leak(Box::new(PrometheusBuilder::new().build_recorder()));
         let (metrics, _recorder_guard) = (recorder.handle(), metrics::set_default_local_recorder(recorder));
         let (bucket, network) = (Arc::new(InMemory::new()), MemoryNetwork::new(Duration::from_millis(1)));
-        let mut nodes = Vec::new();
+        let mut deployment =
+            Self { nodes: Vec::new(), metrics, bucket, network, configure, create_id, _recorder_guard };
         for seed in 0..3 {
-            let (environment, address) = (Environment::simulated(seed), format!("node-{seed}:1"));
-            let mut config = NodeConfig::new(Role::All, 256 << 20, address.clone());
-            config.indexer.max_run_row_count = 250;
-            config.indexer.max_probe_count = 8;
-            config.indexer.flush_interval = Some(Duration::from_secs(3));
-            config.segments.max_unindexed_task_count = 1;
-            config.segments.min_key_shard_row_count = 1000;
-            config.limits.max_exact_bytes = 0;
-            config.limits.max_filter_delete_count = MAX_DELETE_COUNT as usize;
-            configure(&mut config);
-            let store = Store::new(bucket.clone(), environment.clone());
-            nodes.push(Node::start(config, store, environment, network.bind(&address)).await.unwrap());
+            deployment.nodes.push(deployment.start_node(seed).await);
         }
         sleep(Duration::from_secs(10)).await;
-        let deployment = Self { nodes, metrics, create_id, _recorder_guard };
-        deployment.upsert_and_index(0..ROW_COUNT).await;
         deployment
+    }
+
+    async fn start_node(&self, seed: u64) -> Arc<Node> {
+        let (environment, address) = (Environment::simulated(seed), format!("node-{seed}:1"));
+        let mut config = NodeConfig::new(Role::All, 256 << 20, address.clone());
+        config.indexer.max_run_row_count = 250;
+        config.indexer.max_probe_count = 8;
+        config.indexer.flush_interval = Some(Duration::from_secs(3));
+        config.segments.max_unindexed_task_count = 1;
+        config.segments.min_key_shard_row_count = 1000;
+        config.limits.max_exact_bytes = 0;
+        config.limits.max_filter_delete_count = MAX_DELETE_COUNT as usize;
+        (self.configure)(&mut config);
+        let store = Store::new(self.bucket.clone(), environment.clone());
+        Node::start(config, store, environment, self.network.bind(&address)).await.unwrap()
     }
 
     /// `matter` fits the Bloom filters of the top layer, and `document` has too many values for them.
@@ -89,7 +103,15 @@ impl Deployment {
     }
 
     async fn upsert_and_index(&self, indexes: Range<u64>) {
-        self.nodes[0].write(&SCOPE, self.create_upsert(indexes)).await.unwrap();
+        self.write_and_index(self.create_upsert(indexes)).await;
+    }
+
+    async fn write_and_index(&self, write: WriteRequest) {
+        self.nodes[0].write(&SCOPE, write).await.unwrap();
+        self.wait_until_settled().await;
+    }
+
+    async fn wait_until_settled(&self) {
         let wait_until_idle = async {
             while !self.nodes[0].describe_namespace(&SCOPE).await.unwrap().is_settled {
                 sleep(Duration::from_millis(500)).await;
