@@ -886,6 +886,7 @@ components:
         rank_by:
           oneOf:
             - $ref: "#/components/schemas/RankByVector"
+            - $ref: "#/components/schemas/RankByText"
             - $ref: "#/components/schemas/SortKey"
             - {type: array, items: {$ref: "#/components/schemas/SortKey"}, minItems: 1, maxItems: 8}
         top_k: {$ref: "#/components/schemas/RowCount"}
@@ -937,12 +938,45 @@ components:
         snapshot: {type: string, description: Reads this snapshot instead of the current version}
         strategy: {enum: [look_ahead, beam, exhaustive]}
     SortKey: {type: array, prefixItems: [{type: string}, {enum: [asc, desc]}], minItems: 2, maxItems: 2}
+    RankByText:
+      type: array
+      minItems: 2
+      oneOf:
+        - prefixItems: [{type: string}, {const: BM25}, {type: string}, {type: object, additionalProperties: false, properties: {last_as_prefix: {type: boolean}}}]
+          minItems: 3
+          maxItems: 4
+        - prefixItems: [{enum: [Sum, Max]}, {type: array, items: {$ref: "#/components/schemas/RankByText"}, minItems: 1}]
+          maxItems: 2
+        - prefixItems: [{const: Product}, {type: number, minimum: 0}, {$ref: "#/components/schemas/RankByText"}]
+          minItems: 3
+          maxItems: 3
+        - prefixItems: [{const: Product}, {$ref: "#/components/schemas/RankByText"}, {type: number, minimum: 0}]
+          minItems: 3
+          maxItems: 3
     MultiQueryRequest:
       type: object
       required: [queries]
       additionalProperties: false
       properties:
         queries: {type: array, items: {$ref: "#/components/schemas/QueryRequest"}, minItems: 1, maxItems: 16}
+        rerank_by:
+          description: Merges the rows of all queries into one result, by reciprocal rank fusion
+          type: array
+          minItems: 1
+          maxItems: 2
+          prefixItems:
+            - const: RRF
+            - type: object
+              additionalProperties: false
+              properties:
+                rank_constant: {type: integer, minimum: 1, default: 60}
+                weights: {type: array, items: {type: number, exclusiveMinimum: 0}}
+        limit:
+          description: Of the merged rows. Needs rerank_by
+          oneOf:
+            - $ref: "#/components/schemas/RowCount"
+            - {type: object, required: [total], additionalProperties: false, properties: {total: {$ref: "#/components/schemas/RowCount"}}}
+        offset: {type: integer, minimum: 0, description: Of the merged rows. Needs rerank_by}
         vector_encoding: {enum: [float, base64]}
         consistency: {$ref: "#/components/schemas/QueryRequest/properties/consistency"}
         snapshot: {type: string}

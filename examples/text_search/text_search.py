@@ -1,4 +1,4 @@
-"""Embeds a directory of text files into pagevec, searches it by a sentence, tags files and places holds."""
+"""Embeds a directory of text files into pagevec, searches it by meaning and by keywords, tags files and places holds."""
 
 import argparse
 import hashlib
@@ -20,8 +20,10 @@ SCHEMA: dict[str, AttributeSchemaParam] = {
     "matter": "string",
     "path": "string",
     "tag": "string",
-    "text": {"type": "string", "filterable": False},
+    "text": {"type": "string", "full_text_search": {"stemming": True}},
 }
+# The rows that each half of a hybrid search contributes to the fusion.
+CANDIDATE_COUNT = 30
 
 
 def create_idempotency_headers() -> dict[str, str]:
@@ -98,16 +100,24 @@ def search_sentence(
     top_k: int,
     hold: str | None,
 ) -> None:
-    answer = namespace.query(
-        rank_by=("vector", "ANN", model.encode(sentence).tolist()),
-        filters=("matter", "Eq", matter) if matter else turbopuffer.omit,
-        limit={"total": top_k, "per": {"attributes": ["path"], "limit": 1}},
-        include_attributes=["path", "tag", "text"],
+    """Fuses a vector search, which finds paraphrases, with BM25, which finds names and numbers."""
+    options: Any = {
+        "filters": ("matter", "Eq", matter) if matter else None,
+        "limit": {"total": max(top_k, CANDIDATE_COUNT), "per": {"attributes": ["path"], "limit": 1}},
+        "include_attributes": ["path", "tag", "text"],
+    }
+    answer = namespace.multi_query(
+        queries=[
+            {"rank_by": ("vector", "ANN", model.encode(sentence).tolist()), **options},
+            {"rank_by": ("text", "BM25", sentence), **options},
+        ],
+        rerank_by=("RRF",),
+        limit=top_k,
         extra_body={"snapshot": hold},
     )
-    for row in answer.rows or []:
+    for row in answer.results[0].rows or []:
         tag = row.to_dict().get("tag") or "untagged"
-        print(f"{row['$dist']:.3f}  {row['path']}  [{tag}]\n       {row['text']}")
+        print(f"{row['$dist']:.4f}  {row['path']}  [{tag}]\n        {row['text']}")
     print(f"index version {answer.to_dict()['index_version']}")
 
 

@@ -206,8 +206,8 @@ def test_recall_and_cache_warming(namespace):
 
 def test_unsupported_queries_are_refused(namespace):
     with pytest.raises(turbopuffer.BadRequestError, match="rank_by"):
-        namespace.query(rank_by=("matter", "BM25", "m1"), top_k=1)
+        namespace.query(rank_by=("matter", "SparseKNN", {"m1": 1.0}), top_k=1)
     with pytest.raises(turbopuffer.BadRequestError, match="rerank_by"):
-        namespace.multi_query(queries=[{"rank_by": ("id", "asc"), "top_k": 1}], rerank_by=("RRF",))
+        namespace.multi_query(queries=[{"rank_by": ("id", "asc"), "top_k": 1}], rerank_by={"model": "large"})
     with pytest.raises(turbopuffer.BadRequestError, match="euclidean_squared"):
         namespace.query(rank_by=("id", "asc"), top_k=1, distance_metric="cosine_distance")

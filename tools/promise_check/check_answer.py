@@ -7,9 +7,12 @@ import numpy as np
 from .grouping import count_groups, limit_rows, order_rows
 from .history import Event, Json, parse_id
 from .model import RowTable
+from .text_model import is_keyword_ranking
 
 # Covers the rounding of a 32-term float32 sum, relative to max(1, distance).
 DISTANCE_TOLERANCE = 2e-6
+# Relative. It is small enough to detect a single row that the statistics lack or count twice.
+SCORE_TOLERANCE = 1e-6
 
 
 @dataclass
@@ -25,6 +28,8 @@ def classify_read(event: Event) -> str:
     if "aggregate_by" in request:
         return "group count" if "group_by" in request else "count"
     rank_by = request.get("rank_by", ["id"])
+    if is_keyword_ranking(rank_by):
+        return "keyword search"
     if rank_by[0] != "vector":
         return "lookup" if rank_by[0] == "id" else "ordered lookup"
     if rank_by[1] == "kNN" or request.get("strategy") == "exhaustive" or request.get("recall_target") == 1:
@@ -77,6 +82,29 @@ def check_ranking(table: RowTable, event: Event, matches: np.ndarray, positions:
     return Verdict(recall=float((actual <= nearest[-1]).sum() / len(nearest)) if is_sample else None)
 
 
+def check_scores(
+    table: RowTable, snapshot: np.ndarray, event: Event, matches: np.ndarray, positions: np.ndarray
+) -> Verdict:
+    """Like `check_ranking`, for a keyword search."""
+    request = event.request
+    rows = event.response["rows"]
+    scores = table.compute_scores(request["rank_by"], table.select_rows(snapshot, None), matches)
+    reported = [row["$dist"] for row in rows]
+    if not np.allclose(reported, scores[positions], rtol=SCORE_TOLERANCE, atol=0):
+        return Verdict(f"scores {reported} differ from {scores[positions].tolist()}")
+    order = np.argsort(-scores, kind="stable")[: np.count_nonzero(scores)]
+    expected = order[limit_rows(table, matches[order], request)[request.get("offset", 0) :]]
+    distinct_scores = np.unique(scores)
+    has_near_tie = (np.diff(distinct_scores) <= SCORE_TOLERANCE * distinct_scores[1:]).any()
+    is_best = np.array_equal(positions, expected) or (
+        has_near_tie
+        and len(rows) == len(expected)
+        and np.allclose(reported, scores[expected], rtol=SCORE_TOLERANCE, atol=0)
+    )
+    expected_ids = table.ids[matches[expected]]
+    return Verdict(None if is_best else f"rows {[row['id'] for row in rows]} differ from {expected_ids}")
+
+
 def check_answer(table: RowTable, snapshot: np.ndarray, event: Event) -> Verdict:
     request, read_type = event.request, classify_read(event)
     matches = table.select_rows(snapshot, request.get("filters"))
@@ -104,4 +132,6 @@ def check_answer(table: RowTable, snapshot: np.ndarray, event: Event) -> Verdict
     for row, index in zip(rows, matches[positions].tolist(), strict=True):
         if mismatch := find_field_mismatch(event, row, table.rows[index]):
             return Verdict(mismatch)
+    if read_type == "keyword search":
+        return check_scores(table, snapshot, event, matches, positions)
     return check_ranking(table, event, matches, positions) if "search" in read_type else Verdict()

@@ -35,6 +35,12 @@ def generate_text(source: random.Random, max_word_count: int) -> str:
     return " ".join(source.choices(WORDS, k=source.randint(1, max_word_count)))
 
 
+def generate_ranking(source: random.Random) -> list:
+    clauses = [["note", "BM25", generate_text(source, 3)] for _ in range(2)]
+    rankings: list[list] = [clauses[0], ["Max", clauses], ["Sum", [clauses[0], ["Product", 0.3, clauses[1]]]]]
+    return source.choice(rankings)
+
+
 def generate_text_filter(source: random.Random) -> list:
     word = source.choice(WORDS)
     filters: list[list] = [
@@ -129,6 +135,7 @@ class Generator:
             {"rank_by": order, "limit": {"total": 20, "per": per}, "include_attributes": ["serial"]},
             search | {"limit": {"total": 10, "per": per}},
             search | {"top_k": 40, "max_distance": max_distance},
+            {"rank_by": generate_ranking(source), "limit": {"total": 10, "per": per}},
         ]
         return query | source.choice(variants)
 
@@ -154,5 +161,6 @@ class Generator:
                 {"rank_by": ["vector", "ANN", vector], "recall_target": source.choice([0.99, 1])},
                 {"rank_by": ["vector", "kNN", vector]},
                 {"rank_by": ["id", source.choice(["asc", "desc"])]},
+                {"rank_by": generate_ranking(source)},
             ]
         )

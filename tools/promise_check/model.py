@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from .history import Event, Json, decode_vector, parse_id
-from .text_model import TEXT_OPERATIONS, match_text
+from .text_model import TEXT_OPERATIONS, match_text, score_texts
 
 ABSENT = -1
 ORDERINGS = {"Lt": operator.lt, "Lte": operator.le, "Gt": operator.gt, "Gte": operator.ge}
@@ -89,6 +89,12 @@ class RowTable:
         """Returns the table indexes of the live rows that match, in id order."""
         indexes = snapshot[snapshot != ABSENT]
         return indexes if condition is None else indexes[self.evaluate_filter(condition, indexes)]
+
+    def compute_scores(self, rank_by: list, counted_indexes: np.ndarray, indexes: np.ndarray) -> np.ndarray:
+        """Scores the notes at `indexes` with the statistics of the rows at `counted_indexes`."""
+        texts, codes = self.get_column("note")
+        row_counts = np.bincount(codes[counted_indexes], minlength=len(texts))
+        return score_texts(texts, row_counts, rank_by)[codes[indexes]]
 
     def compute_distances(self, vector: str, indexes: np.ndarray) -> np.ndarray:
         query, indexes = decode_vector(vector).astype(np.float64), self.vector_indexes[indexes]

@@ -1,4 +1,4 @@
-"""Shows that the check accepts the right answers to orders, groups and distance limits, and rejects others."""
+"""Shows that the check accepts the right answers to orders, groups, scores and distance limits, and rejects others."""
 
 import numpy as np
 import pytest
@@ -9,9 +9,9 @@ from .model import RowTable
 from .test_check_history import build_hits, build_row, build_write
 
 ROWS = [
-    build_row(0, 1) | {"matter": "b", "tags": ["x", "y", "x"]},
-    build_row(1, 2) | {"matter": "b", "tags": []},
-    build_row(2, 3) | {"tags": ["y"]},
+    build_row(0, 1) | {"matter": "b", "tags": ["x", "y", "x"], "note": "lien"},
+    build_row(1, 2) | {"matter": "b", "tags": [], "note": "lease"},
+    build_row(2, 3) | {"tags": ["y"], "note": "Lien"},
     build_row(3, 4) | {"matter": "a"},
 ]
 SEARCH = {"rank_by": ["vector", "kNN", encode_vector(np.zeros(1))]}
@@ -38,6 +38,16 @@ def build_groups(*groups: tuple[str | None, int]) -> Json:
             SEARCH | {"top_k": 4, "max_distance": 5},
             build_hits((0, 1), (1, 4)),
             [build_hits(), build_hits((0, 1), (1, 4), (2, 9))],
+        ),
+        (
+            {"rank_by": ["note", "BM25", "lien"], "top_k": 4},
+            build_hits((0, np.log(1.6)), (2, np.log(1.6))),
+            [
+                build_hits((2, np.log(1.6)), (0, np.log(1.6))),
+                build_hits((0, np.log(2)), (2, np.log(2))),
+                build_hits((0, np.log(1.6))),
+                build_hits((0, np.log(1.6)), (2, np.log(1.6)), (1, 0)),
+            ],
         ),
         ({"rank_by": ["matter", "desc"], "top_k": 4}, build_ids(0, 1, 3, 2), [build_ids(1, 0, 3, 2)]),
         ({"rank_by": [["matter", "desc"], ["id", "desc"]]} | PER_MATTER, build_ids(1, 3), [build_ids(1, 0)]),

@@ -4,6 +4,7 @@ mod attribute_select;
 mod brute_force;
 pub mod build;
 pub mod format;
+mod ranking_select;
 pub mod rows;
 mod run_graph;
 pub mod search;
@@ -16,6 +17,8 @@ pub use attribute_select::{
 };
 pub use brute_force::{ExactQuery, NeighborList, find_exact_neighbors};
 pub use format::*;
+pub use pagevec_text::Bm25Weights;
+pub use ranking_select::{BestRows, RankedRow, RankingOutput, RankingReply, RankingSelect};
 pub use rows::*;
 pub use run_graph::{GraphNode, update_run_graph};
 pub use search::*;

@@ -13,7 +13,8 @@ use crate::rows::{Key, RowMask, iterate_set_bits, retain_set_bits};
 use crate::summary::KEY_BLOCK_ROW_COUNT;
 use crate::{
     AttributeOutput, AttributeReply, AttributeSelect, Extent, Filter, FormatError, ID_FIELD, IdColumn,
-    IdList, IdUnion, PageLister, PageStage, RequiredKeys, ResolvedFilter, RowId, SegmentData,
+    IdList, IdUnion, PageLister, PageStage, RankingReply, RankingSelect, RequiredKeys, ResolvedFilter, RowId,
+    SegmentData,
 };
 
 /// With more probes per key block, it is faster to test every row against the filter.
@@ -35,6 +36,8 @@ pub enum SelectMode {
     Attributes(Arc<AttributeSelect>),
     /// Only their positions. It loads no id, and takes at most one bit per row of a run with a match.
     Bitmaps,
+    /// A pass of a keyword search.
+    Ranking(Arc<RankingSelect>),
 }
 
 /// A query over the live rows of some segments.
@@ -48,12 +51,17 @@ pub struct SelectQuery {
 impl PageLister for SelectQuery {
     fn list_pages(&self, stage: PageStage, data: &SegmentData) -> Result<Vec<Extent>, FormatError> {
         if !self.has_costly_page_list(stage, data) {
-            return self.filter.as_ref().list_pages(stage, data);
+            let mut pages = self.filter.as_ref().list_pages(stage, data)?;
+            if let SelectMode::Ranking(select) = &self.mode {
+                pages.extend(Some(&select.ranking.to_filter()).list_pages(stage, data)?);
+            }
+            return Ok(pages);
         }
         let mut rows = RowMask::default();
         compute_live_matches(data, self.filter.as_ref(), &[], &mut rows.words)?;
         match &self.mode {
             SelectMode::Attributes(select) => select.list_missing_pages(data, &rows),
+            SelectMode::Ranking(select) => select.list_id_pages(data, &rows),
             _ => Ok(data.list_id_pages(&rows, self.get_id_limit())),
         }
     }
@@ -62,6 +70,9 @@ impl PageLister for SelectQuery {
     fn has_costly_page_list(&self, stage: PageStage, data: &SegmentData) -> bool {
         if let SelectMode::Attributes(select) = &self.mode {
             return select.may_need_pages(stage, data);
+        }
+        if let SelectMode::Ranking(select) = &self.mode {
+            return select.needs_id_pages(stage, data);
         }
         // The pages that verify a set of ids have all of its matches.
         let is_id_set = matches!(self.filter, Some(Filter::IdIn(_)));
@@ -86,7 +97,7 @@ impl SelectQuery {
 
     fn get_id_limit(&self) -> IdLimit {
         match self.mode {
-            SelectMode::Count | SelectMode::Attributes(_) | SelectMode::Bitmaps => {
+            SelectMode::Count | SelectMode::Attributes(_) | SelectMode::Bitmaps | SelectMode::Ranking(_) => {
                 IdLimit { limit: 0, descending: false }
             }
             SelectMode::Positions => IdLimit::UNLIMITED,
@@ -151,6 +162,8 @@ pub struct SelectReply {
     pub ids: IdList,
     /// Replaces `matches` in [`SelectMode::Bitmaps`], by run id.
     pub positions: BTreeMap<u128, RoaringBitmap>,
+    /// Replaces `matches` in [`SelectMode::Ranking`].
+    pub ranking: RankingReply,
 }
 
 impl SelectReply {
@@ -171,6 +184,7 @@ impl SelectReply {
             merged.matches.append(&mut reply.matches);
             id_lists.extend((!reply.ids.is_empty()).then(|| reply.ids.into()));
             merged.attributes.append(reply.attributes);
+            merged.ranking.append(reply.ranking);
         }
         if let SelectMode::Ids { limit, .. } = *mode {
             let ids = IdUnion::new(id_lists);
@@ -178,6 +192,9 @@ impl SelectReply {
         }
         if let SelectMode::Attributes(select) = mode {
             select.reduce_reply(&mut merged.attributes);
+        }
+        if let SelectMode::Ranking(select) = mode {
+            select.reduce_reply(&mut merged.ranking);
         }
         let get_location = |row: &SelectMatch| (row.run_id, row.position);
         if let SelectMode::FirstById { limit, descending } = *mode {
@@ -212,6 +229,7 @@ pub fn execute_probed_select(
     let (mut counts_by_run, mut mask) = (BTreeMap::new(), RowMask::default());
     let (mut candidates, mut attributes) = (Vec::<Candidate>::new(), AttributeReply::default());
     let mut positions = BTreeMap::<u128, RoaringBitmap>::new();
+    let mut ranking = RankingReply::default();
     // Once `limit` candidates are known, no id beyond the last of them can be in the answer.
     let (mut cutoff, IdLimit { limit, descending }) = (None, query.get_id_limit());
     for (segment_index, data) in segments.iter().enumerate() {
@@ -221,6 +239,9 @@ pub fn execute_probed_select(
             *counts_by_run.entry(data.segment.get_run_id()).or_default() += count;
             if let SelectMode::Attributes(select) = &query.mode {
                 select.add_segment(&mut attributes, data, &mask)?;
+            }
+            if let SelectMode::Ranking(select) = &query.mode {
+                select.add_segment(&mut ranking, data, &mask)?;
             }
             if query.mode == SelectMode::Bitmaps {
                 let run_positions = positions.entry(data.segment.get_run_id()).or_default();
@@ -259,6 +280,7 @@ pub fn execute_probed_select(
         counts_by_run,
         attributes,
         positions,
+        ranking,
         ..SelectReply::default()
     };
     for (key, segment_index, row) in candidates {

@@ -23,7 +23,7 @@ pub use pagevec_serving::{
     GroupLimit, IdempotencyLimits, ImportRequest, Limits, LookupOutcome, LookupRequest, MemoryClass,
     MemoryPool, MemoryPoolConfig, MemoryReservation, NamespaceDescription, NamespacePage, OpenSnapshot,
     PurgeStatus, QueryOutcome, QueryPermit, QueryStatistics, ReadBatch, ReadQuota, ReadRequest, ReadResult,
-    ReadVersion, RetentionService, Scope, SnapshotDescription, SortKey, Stage, StageDurations, WriteOutcome,
-    check_namespace_name, get_stage_durations, measure_stages, recover_head,
+    ReadVersion, RetentionService, Scope, SnapshotDescription, SortKey, Stage, StageDurations,
+    TextSearchRequest, WriteOutcome, check_namespace_name, get_stage_durations, measure_stages, recover_head,
 };
 pub use process_usage::ProcessUsage;

@@ -22,8 +22,8 @@ const MIN_BUDGET_PER_THREAD: Duration = Duration::from_millis(500);
 const MAX_UNQUEUED_DELAY: Duration = Duration::from_millis(250);
 /// Without a queue, the budget doubles each second up to this factor, so that few coordinators can use an idle fleet.
 const MAX_BUDGET_FACTOR: f64 = 4.0;
-/// The budgets that one key can use in all namespaces. One namespace cannot exceed it with its six classes.
-const MAX_BUDGETS_PER_KEY: u32 = 6;
+/// The budgets that one key can use in all namespaces. One namespace cannot exceed it with its seven classes.
+const MAX_BUDGETS_PER_KEY: u32 = 7;
 /// The mean cost of a class is that of about this many recent queries.
 const MAX_SAMPLE_COUNT: u32 = 16;
 /// Beyond this many flows, the idle ones are forgotten.
@@ -42,6 +42,7 @@ enum CostClass {
     Lookup,
     FilteredSearch,
     WideSearch,
+    TextSearch,
     Aggregation,
     ExhaustiveSearch,
 }
@@ -60,6 +61,7 @@ impl From<&ReadRequest> for CostClass {
                     Self::Search
                 }
             }
+            ReadRequest::TextSearch(_) => Self::TextSearch,
             ReadRequest::Lookup(_) => Self::Lookup,
             ReadRequest::Count(_) | ReadRequest::GroupCounts(_) => Self::Aggregation,
         }

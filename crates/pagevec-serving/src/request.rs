@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use pagevec_catalog::Publication;
 use pagevec_error::Error;
 use pagevec_index::{
-    Attributes, Filter, Hit, IdList, InvalidInput, RowId, ScalarType, Schema, SearchRequest, Value,
+    Attributes, Filter, Hit, IdList, InvalidInput, Ranking, RowId, ScalarType, Schema, SearchRequest, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,7 @@ pub enum ReadRequest {
         offset: usize,
         group_limit: Option<GroupLimit>,
     },
+    TextSearch(TextSearchRequest),
     Lookup(LookupRequest),
     Count(Option<Filter>),
     GroupCounts(GroupCountRequest),
@@ -83,6 +84,7 @@ impl ReadRequest {
     pub fn get_filter(&self) -> Option<&Filter> {
         match self {
             Self::Search { request: SearchRequest { filter, .. }, .. }
+            | Self::TextSearch(TextSearchRequest { filter, .. })
             | Self::Lookup(LookupRequest { filter, .. })
             | Self::Count(filter)
             | Self::GroupCounts(GroupCountRequest { filter, .. }) => filter.as_ref(),
@@ -92,6 +94,7 @@ impl ReadRequest {
     pub fn get_filter_mut(&mut self) -> Option<&mut Filter> {
         match self {
             Self::Search { request: SearchRequest { filter, .. }, .. }
+            | Self::TextSearch(TextSearchRequest { filter, .. })
             | Self::Lookup(LookupRequest { filter, .. })
             | Self::Count(filter)
             | Self::GroupCounts(GroupCountRequest { filter, .. }) => filter.as_mut(),
@@ -106,13 +109,14 @@ impl ReadRequest {
     pub(crate) fn needs_records(&self) -> bool {
         match self {
             Self::Search { .. } => true,
+            Self::TextSearch(search) => search.include_vector || search.include_attributes,
             Self::Lookup(lookup) => lookup.include_vector || lookup.include_attributes,
             Self::Count(_) | Self::GroupCounts(_) => false,
         }
     }
 }
 
-/// The result of a [`ReadRequest`], whose variants are in the same order.
+/// The result of a [`ReadRequest`], whose variants are in the same order. Both kinds of search return hits.
 #[derive(Clone, Debug, PartialEq)]
 pub enum ReadResult {
     Hits(Vec<Hit>),
@@ -178,6 +182,20 @@ pub struct GroupCount {
     /// The value of each key.
     pub values: Vec<Option<Value>>,
     pub row_count: u64,
+}
+
+/// A query for the rows with the highest positive scores. [`Hit::distance`] is the score, and ties are in id order.
+#[derive(Clone, Debug)]
+pub struct TextSearchRequest {
+    pub ranking: Ranking,
+    pub filter: Option<Filter>,
+    /// The maximum number of rows, the first `offset` included.
+    pub top_k: usize,
+    pub offset: usize,
+    /// Applies before `top_k`.
+    pub group_limit: Option<GroupLimit>,
+    pub include_vector: bool,
+    pub include_attributes: bool,
 }
 
 /// A query for rows in the order of `sort_keys`, and then of the id.

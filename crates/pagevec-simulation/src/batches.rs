@@ -6,6 +6,7 @@ use pagevec_node::{
     ReadRequest, ReadResult, Result, Scope, SortKey,
 };
 
+use crate::labels::list_label_searches;
 use crate::model::Version;
 use crate::read_model::check_read;
 use crate::simulation::GROUP_COUNT;
@@ -21,6 +22,12 @@ impl Simulation {
         let (random, attribute) = (&self.random, "group".to_owned());
         let group = random.draw_bool(0.2).then(|| random.draw_integer(0..=GROUP_COUNT - 1));
         let (filter, limit) = (create_group_filter(group), random.choose(&[2, 12, 200]));
+        let mut text_searches = list_label_searches(&filter, limit);
+        if !text_searches.is_empty() && random.draw_bool(0.5) {
+            return ReadRequest::TextSearch(
+                text_searches.swap_remove(random.draw_index(text_searches.len())),
+            );
+        }
         let group_limit =
             GroupLimit { attributes: vec![attribute.clone()], max_row_count: random.choose(&[1, 4]) };
         let group_limit = random.draw_bool(0.6).then_some(group_limit);
@@ -79,6 +86,19 @@ impl Simulation {
         };
         let (result, other_result) = futures::join!(send_batch(), send_batch());
         result.and(other_result)
+    }
+
+    /// Sends keyword searches for all rows to the node `index`, and checks them.
+    pub async fn search_labels(&self, index: usize, name: &'static str) -> Result<()> {
+        let requests =
+            Vec::from_iter(list_label_searches(&None, 1000).into_iter().map(ReadRequest::TextSearch));
+        let sent_requests = requests.clone();
+        let read = self.call_node(index, async move |node| {
+            node.read_batch(&Scope::anonymous(name), &sent_requests, &ReadQuota::default()).await
+        });
+        let (outcome, expected) = self.check_version(name, None, read, |outcome| outcome.version).await?;
+        self.check_batch(name, &expected, &requests, &outcome);
+        Ok(())
     }
 
     /// Compares `outcome` with the model, and with the earlier answers at that version.

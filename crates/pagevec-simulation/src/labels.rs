@@ -3,8 +3,9 @@
 
 use std::cell::Cell;
 
-use pagevec_index::{AttributeSchema, Filter, SchemaUpdate, Value};
-use serde_json::json;
+use pagevec_index::{AttributeSchema, Filter, Ranking, SchemaUpdate, Value};
+use pagevec_node::{GroupLimit, TextSearchRequest};
+use serde_json::{Value as Json, json};
 
 const LABEL: &str = "label";
 
@@ -66,4 +67,34 @@ pub(crate) fn create_min_label_filter(min_group: u64) -> Option<Filter> {
     let create_filter =
         || Filter::from_json(&json!([LABEL, "ContainsAnyToken", format!("absent größe{min_group}")]));
     has_labels().then(|| create_filter().unwrap())
+}
+
+fn list_label_rankings() -> [Json; 3] {
+    let create_clause = |operand| json!([LABEL, "BM25", operand]);
+    [
+        create_clause("größe1 G0 absent"),
+        json!(["Sum", [["Product", 3, create_clause("g1")], [LABEL, "BM25", "конец größe", {"last_as_prefix": true}]]]),
+        json!(["Max", [create_clause("größe2"), create_clause("g0 größe0")]]),
+    ]
+}
+
+/// Returns keyword searches for the rows of `filter`, or none unless the label is indexed.
+pub(crate) fn list_label_searches(filter: &Option<Filter>, top_k: usize) -> Vec<TextSearchRequest> {
+    let create_request = |(offset, rank_by)| TextSearchRequest {
+        ranking: Ranking::from_json(&rank_by).unwrap(),
+        filter: filter.clone(),
+        top_k,
+        offset,
+        group_limit: (offset == 2).then(|| GroupLimit { attributes: vec!["group".into()], max_row_count: 3 }),
+        include_vector: true,
+        include_attributes: true,
+    };
+    let rankings = list_label_rankings().into_iter().filter(|_| LABEL_MODE.get() == LabelMode::Indexed);
+    rankings.enumerate().map(create_request).collect()
+}
+
+/// Returns the `rank_by` of a request of [`list_label_searches`].
+pub(crate) fn find_label_ranking(request: &TextSearchRequest) -> Json {
+    let is_source = |rank_by: &Json| Ranking::from_json(rank_by).unwrap() == request.ranking;
+    list_label_rankings().into_iter().find(is_source).expect("the ranking is on the label")
 }

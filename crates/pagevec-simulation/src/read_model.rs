@@ -7,6 +7,8 @@ use pagevec_node::{
     FoundRow, GroupCount, GroupCountRequest, GroupLimit, LookupRequest, ReadRequest, ReadResult,
 };
 
+use crate::labels::find_label_ranking;
+use crate::ranking_model::check_text_hits;
 use crate::reads::DISTANCE_TOLERANCE;
 use crate::table::Shape;
 
@@ -16,12 +18,18 @@ pub fn check_read(shape: Shape, rows: &[FoundRow], request: &ReadRequest, result
     let is_match = |row: &&FoundRow| {
         request.get_filter().is_none_or(|filter| filter.matches(&row.id, row.attributes.as_ref().unwrap()))
     };
+    let all_rows = rows;
     let rows = Vec::from_iter(rows.iter().filter(is_match));
     let expected = match (request, result) {
+        (ReadRequest::TextSearch(request), ReadResult::Hits(hits)) => {
+            return check_text_hits(&Vec::from_iter(all_rows), &find_label_ranking(request), request, hits);
+        }
         (ReadRequest::Search { request, offset, group_limit }, ReadResult::Hits(hits)) => {
             return check_hits(shape, rows, request, *offset, group_limit.as_ref(), hits);
         }
-        (ReadRequest::Search { .. }, _) => panic!("{request:?} returned {result:?}"),
+        (ReadRequest::Search { .. } | ReadRequest::TextSearch(_), _) => {
+            panic!("{request:?} returned {result:?}")
+        }
         (ReadRequest::Lookup(request), _) => ReadResult::Rows(look_up_rows(rows, request)),
         (ReadRequest::Count(_), _) => ReadResult::Count(rows.len() as u64),
         (ReadRequest::GroupCounts(request), _) => ReadResult::Groups(count_groups(&rows, request)),
@@ -33,7 +41,7 @@ fn get_value<'a>(row: &'a FoundRow, name: &str) -> Option<&'a Value> {
     row.attributes.as_ref()?.get(name)
 }
 
-fn apply_group_limit(rows: &mut Vec<&FoundRow>, limit: Option<&GroupLimit>) {
+pub(crate) fn apply_group_limit(rows: &mut Vec<&FoundRow>, limit: Option<&GroupLimit>) {
     let Some(GroupLimit { attributes, max_row_count }) = limit else { return };
     let mut groups = Vec::new();
     rows.retain(|row| {

@@ -10,6 +10,7 @@ use tantivy::postings::{Postings, SegmentPostings, TermInfo};
 use tantivy::schema::IndexRecordOption;
 use tantivy::{DocSet, InvertedIndexReader, SegmentReader, TERMINATED};
 
+use crate::bm25::LengthSum;
 use crate::directory::{BodySlice, HeaderDirectory, read_with_slices};
 use crate::index_writer::{FIELD, POSITIONS_EXTENSION, create_index_builder};
 use crate::{AnalyzerOptions, IndexError, IndexHeader, TokenOperator, TokenQuery};
@@ -37,6 +38,9 @@ pub struct TextIndex {
     reader: Arc<InvertedIndexReader>,
     /// The offset of the positions in the body.
     positions_offset: usize,
+    /// The code of each row's number of tokens.
+    pub(crate) length_codes: Vec<u8>,
+    pub(crate) length_sum: LengthSum,
     memory_bytes: usize,
 }
 
@@ -54,14 +58,30 @@ struct QueryTerms {
     expansions: Vec<TermInfo>,
 }
 
+/// Omits the `ranges` that `source` lacks.
+fn copy_slices(
+    ranges: impl IntoIterator<Item = Range<usize>>,
+    source: &dyn PostingsSource,
+) -> Vec<BodySlice> {
+    let copy_slice = |range: Range<usize>| {
+        Some(BodySlice { bytes: OwnedBytes::new(source.find_bytes(range.clone())?.to_vec()), range })
+    };
+    ranges.into_iter().filter_map(copy_slice).collect()
+}
+
 impl TextIndex {
     pub fn open(IndexHeader { options, row_count, files }: IndexHeader) -> Result<Self, IndexError> {
         let memory_bytes = READER_BYTES + files.values().map(|file| file.bytes.len()).sum::<usize>();
         let positions_offset = files.get(POSITIONS_EXTENSION).map_or(0, |file| file.body_range.start);
         let index = create_index_builder().open_or_create(HeaderDirectory::new(files))?;
         let segment = index.segment(index.new_segment_meta(SegmentId::generate_random(), row_count));
-        let reader = SegmentReader::open(&segment)?.inverted_index(FIELD)?;
-        Ok(Self { options, row_count, reader, positions_offset, memory_bytes })
+        let segment_reader = SegmentReader::open(&segment)?;
+        let reader = segment_reader.inverted_index(FIELD)?;
+        let lengths = segment_reader.get_fieldnorms_reader(FIELD)?;
+        let length_codes = Vec::from_iter((0..lengths.num_docs()).map(|row| lengths.fieldnorm_id(row)));
+        let length_sum = length_codes.iter().copied().collect();
+        let memory_bytes = memory_bytes + length_codes.len();
+        Ok(Self { options, row_count, reader, positions_offset, length_codes, length_sum, memory_bytes })
     }
 
     pub fn get_options(&self) -> AnalyzerOptions {
@@ -72,10 +92,14 @@ impl TextIndex {
         self.memory_bytes
     }
 
+    pub(crate) fn find_term(&self, term: &str) -> Result<Option<TermInfo>, IndexError> {
+        Ok(self.reader.terms().get(term)?)
+    }
+
     fn find_terms(&self, query: &TokenQuery) -> Result<QueryTerms, IndexError> {
         let mut found = QueryTerms::default();
         for term in &query.terms {
-            found.terms.extend(self.reader.terms().get(term)?);
+            found.terms.extend(self.find_term(term)?);
         }
         if let Some(prefix) = &query.prefix {
             let mut stream = self.reader.terms().range().ge(prefix).into_stream()?;
@@ -113,10 +137,38 @@ impl TextIndex {
         source: &dyn PostingsSource,
     ) -> Result<SegmentPostings, IndexError> {
         let positions_range = option.has_positions().then(|| self.get_positions_range(term));
-        let slices = [term.postings_range.clone()].into_iter().chain(positions_range).filter_map(|range| {
-            Some(BodySlice { bytes: OwnedBytes::new(source.find_bytes(range.clone())?.to_vec()), range })
-        });
-        Ok(read_with_slices(slices.collect(), || self.reader.read_postings_from_terminfo(term, option))?)
+        let slices = copy_slices([term.postings_range.clone()].into_iter().chain(positions_range), source);
+        Ok(read_with_slices(slices, || self.reader.read_postings_from_terminfo(term, option))?)
+    }
+
+    /// Passes the ascending rows that have `term` to `visit` in blocks, with the term's frequency in each.
+    pub(crate) fn visit_postings(
+        &self,
+        term: &TermInfo,
+        source: &dyn PostingsSource,
+        mut visit: impl FnMut(&[u32], &[u32]),
+    ) -> Result<(), IndexError> {
+        let open_blocks =
+            || self.reader.read_block_postings_from_terminfo(term, IndexRecordOption::WithFreqs);
+        let mut blocks = read_with_slices(copy_slices([term.postings_range.clone()], source), open_blocks)?;
+        while !blocks.docs().is_empty() {
+            visit(blocks.docs(), blocks.freqs());
+            blocks.advance();
+        }
+        Ok(())
+    }
+
+    /// Returns a bitmap of the rows with a token that starts with the prefix of `query`, if it has one.
+    pub(crate) fn match_prefix(
+        &self,
+        query: &TokenQuery,
+        source: &dyn PostingsSource,
+    ) -> Result<Option<Vec<u64>>, IndexError> {
+        query
+            .prefix
+            .as_ref()
+            .map(|_| self.unite_postings(&self.find_terms(query)?.expansions, source))
+            .transpose()
     }
 
     /// Returns the rows of `candidates` for which [`TokenQuery::matches`] is true. In both bitmaps, bit `i % 64` of

@@ -3,6 +3,7 @@
 //! See `journal/text-indexes.md`.
 
 mod analyzer;
+mod bm25;
 mod directory;
 mod index_reader;
 mod index_writer;
@@ -10,6 +11,7 @@ mod pattern;
 mod token_query;
 
 pub use analyzer::{AnalyzerOptions, Language};
+pub use bm25::{BM25_B, BM25_K1, Bm25Statistics, Bm25Weights, TextProfile};
 pub use index_reader::{PostingsSource, TextIndex};
 pub use index_writer::{IndexHeader, build_index};
 pub use pattern::{Pattern, PatternSyntax};

@@ -34,7 +34,7 @@ pub(crate) struct QueryToken {
 /// An analyzed operand with its operator.
 #[derive(Debug)]
 pub struct TokenQuery {
-    options: AnalyzerOptions,
+    pub(crate) options: AnalyzerOptions,
     pub(crate) operator: TokenOperator,
     /// Sorted and distinct.
     pub(crate) terms: Vec<String>,
@@ -46,6 +46,37 @@ pub struct TokenQuery {
 impl TokenQuery {
     /// Fails if the index cannot decide the condition: ignoring a word of `text` would match other rows.
     pub fn new(options: AnalyzerOptions, operator: TokenOperator, text: &str) -> Result<Self, InvalidText> {
+        let (query, max_word_length) = Self::analyze_operand(options, operator, text)?;
+        if max_word_length > options.max_token_length.into() {
+            return Err(InvalidText(format!(
+                "the operand has a word of {max_word_length} characters, but words above the max_token_length of {} \
+                 are not indexed; use Regex or Glob",
+                options.max_token_length
+            )));
+        }
+        if query.count_tokens() == 0 {
+            return Err(InvalidText(
+                "the operand has no token; punctuation and removed stop words are not indexed".into(),
+            ));
+        }
+        Ok(query)
+    }
+
+    /// Returns the query of a BM25 clause, in which a word that is never indexed just adds to no score.
+    pub fn for_ranking(
+        options: AnalyzerOptions,
+        last_as_prefix: bool,
+        text: &str,
+    ) -> Result<Self, InvalidText> {
+        Self::analyze_operand(options, TokenOperator::Any { last_as_prefix }, text).map(|(query, _)| query)
+    }
+
+    /// Also returns the number of characters of the longest word.
+    fn analyze_operand(
+        options: AnalyzerOptions,
+        operator: TokenOperator,
+        text: &str,
+    ) -> Result<(Self, usize), InvalidText> {
         let mut word_count = 0;
         let mut max_word_length = 0;
         let mut last_word = String::new();
@@ -57,13 +88,6 @@ impl TokenQuery {
         if word_count > MAX_QUERY_TOKEN_COUNT {
             return Err(InvalidText(format!(
                 "the operand has {word_count} words, the limit is {MAX_QUERY_TOKEN_COUNT}"
-            )));
-        }
-        if max_word_length > options.max_token_length.into() {
-            return Err(InvalidText(format!(
-                "the operand has a word of {max_word_length} characters, but words above the max_token_length of {} \
-                 are not indexed; use Regex or Glob",
-                options.max_token_length
             )));
         }
         let prefix = match operator {
@@ -81,11 +105,6 @@ impl TokenQuery {
                 words.push((token.text.to_owned(), token.position as u32));
             }
         });
-        if words.is_empty() && prefix.is_none() {
-            return Err(InvalidText(
-                "the operand has no token; punctuation and removed stop words are not indexed".into(),
-            ));
-        }
         let mut terms = Vec::from_iter(words.iter().map(|(word, _)| word.clone()));
         terms.sort_unstable();
         terms.dedup();
@@ -93,7 +112,15 @@ impl TokenQuery {
             term_index: terms.partition_point(|term| *term < word),
             position,
         }));
-        Ok(Self { options, operator, terms, prefix, tokens })
+        Ok((Self { options, operator, terms, prefix, tokens }, max_word_length))
+    }
+
+    pub(crate) fn has_prefix(&self, token: &str) -> bool {
+        self.prefix.as_ref().is_some_and(|prefix| token.starts_with(prefix))
+    }
+
+    pub(crate) fn find_term_index(&self, token: &str) -> Option<usize> {
+        self.terms.binary_search_by(|term| term.as_str().cmp(token)).ok()
     }
 
     pub fn count_tokens(&self) -> usize {
@@ -107,8 +134,8 @@ impl TokenQuery {
         let mut has_prefix = false;
         for text in strings {
             analyzer.visit_tokens(text, |token| {
-                has_prefix |= self.prefix.as_ref().is_some_and(|prefix| token.text.starts_with(prefix));
-                if let Ok(term_index) = self.terms.binary_search_by(|term| term.as_str().cmp(token.text)) {
+                has_prefix |= self.has_prefix(token.text);
+                if let Some(term_index) = self.find_term_index(token.text) {
                     term_positions[term_index].push(token.position as u32);
                 }
             });

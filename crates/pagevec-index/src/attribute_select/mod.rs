@@ -144,11 +144,7 @@ impl AttributeSelect {
 
     /// Adds to `reply` a `row` of [`AttributeOutput::AllRows`], as it is after `patch`.
     pub fn add_patched_row(&self, reply: &mut AttributeReply, mut row: KeyedRow, patch: &Patch) {
-        for (name, key) in self.attributes.iter().zip(&mut row.keys) {
-            if let Some(value) = patch.get_change(name) {
-                *key = ValueKey::from_value(value);
-            }
-        }
+        patch.apply_to_keys(&self.attributes, &mut row.keys);
         let AttributeOutput::GroupCounts { .. } = self.output else { return reply.rows.push(row) };
         reply.add_groups(row.keys, 1);
     }

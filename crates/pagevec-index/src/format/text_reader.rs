@@ -132,21 +132,37 @@ impl SegmentData {
         condition.get_matcher().map_err(|error| FormatError::new(&self.segment.page, error.to_string()))
     }
 
+    /// Fails if the segment may have values that the index of `condition` lacks.
+    fn check_backfill(&self, condition: &TextCondition) -> Result<(), FormatError> {
+        let Segment { sections, page, .. } = &*self.segment;
+        let name = &condition.attribute;
+        if condition.is_backfilled
+            && self.segment.get_row_count() > 0
+            && !sections.has_section(condition.get_section_kind(), name)
+        {
+            return Err(FormatError::new(page, format!("the segment has no text index of {name:?}")));
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::open_text_index`], where `None` proves that no row has a token.
+    pub(crate) fn open_condition_index(
+        &self,
+        condition: &TextCondition,
+    ) -> Result<Option<LoadedTextIndex<'_>>, FormatError> {
+        self.check_backfill(condition)?;
+        self.open_text_index(&condition.attribute)
+    }
+
     /// Returns the rows of `candidates` whose stored value satisfies `condition`.
     pub(super) fn match_text(
         &self,
         condition: &TextCondition,
         candidates: &RowMask,
     ) -> Result<RowMask, FormatError> {
-        let Segment { sections, page, .. } = &*self.segment;
+        self.check_backfill(condition)?;
         let name = &condition.attribute;
         let row_count = self.segment.get_row_count() as usize;
-        if condition.is_backfilled
-            && row_count > 0
-            && !sections.has_section(condition.get_section_kind(), name)
-        {
-            return Err(FormatError::new(page, format!("the segment has no text index of {name:?}")));
-        }
         let mut matches = RowMask::from_words(row_count, |_| 0);
         match self.compile_condition(condition)? {
             TextMatcher::Tokens(query) => {

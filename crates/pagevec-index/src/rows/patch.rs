@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Attributes, Filter, RowId, Value};
+use super::{Attributes, Filter, RowId, Value, ValueKey};
 
 /// New values for some attributes. The vector and all other attributes stay as they are.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -73,6 +73,15 @@ impl Patch {
         let mut values = self.values.clone();
         later.apply_to(&mut values);
         Self { values, removed_names }
+    }
+
+    /// Like [`Self::apply_to`], for the `keys` of the attributes `names`.
+    pub fn apply_to_keys(&self, names: &[String], keys: &mut [ValueKey]) {
+        for (name, key) in names.iter().zip(keys) {
+            if let Some(value) = self.get_change(name) {
+                *key = ValueKey::from_value(value);
+            }
+        }
     }
 
     /// Estimated bytes of memory that the patch occupies, heap included.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use pagevec_text::AnalyzerOptions;
+use pagevec_text::{AnalyzerOptions, BM25_B, BM25_K1};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 
@@ -56,7 +56,7 @@ impl TextIndexSet {
 
 /// The options of `full_text_search` that have only one valid value.
 fn list_fixed_options() -> [(&'static str, Json); 3] {
-    [("tokenizer", json!("word_v4")), ("k1", json!(1.2)), ("b", json!(0.75))]
+    [("tokenizer", json!("word_v4")), ("k1", json!(BM25_K1)), ("b", json!(BM25_B))]
 }
 
 impl TextOptions {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use pagevec_index::{Filter, Operator, RowId, SearchRequest};
-use pagevec_node::{ErrorCode, ReadRequest};
+use pagevec_index::{Filter, Operator, Ranking, RowId, SearchRequest};
+use pagevec_node::{ErrorCode, ReadRequest, TextSearchRequest};
 
 use crate::client::Client;
 use crate::fleet::Fleet;
@@ -21,13 +21,27 @@ fn create_filter() -> Option<Filter> {
 const FILTERED_SEARCHES: Client =
     Client::new(|search| vec![SearchRequest { filter: create_filter(), ..search }.into()]);
 const FILTERED_COUNTS: Client = Client::new(|_| vec![ReadRequest::Count(create_filter())]);
+const KEYWORD_SEARCHES: Client = Client::new(|_| {
+    vec![ReadRequest::TextSearch(TextSearchRequest {
+        ranking: Ranking::from_json(&serde_json::json!(["text", "BM25", "lien"])).unwrap(),
+        filter: create_filter(),
+        top_k: 10,
+        offset: 0,
+        group_limit: None,
+        include_vector: false,
+        include_attributes: false,
+    })]
+});
 
 /// Makes the filter of each query of `client` take `query_cost` in all, and offers 3 and 25 times the capacity.
 /// Returns the lower throughput, as a fraction of the capacity.
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn check_overload(seed: u64, client: Client, query_cost: Duration) -> f64 {
-    let client = Client { key_name: "expensive", ..client };
     let fleet = Fleet::start_with_seed(NODE_COUNT, Traffic::Uniform, seed).await;
+    overload_fleet(fleet, seed, Client { key_name: "expensive", ..client }, query_cost).await
+}
+
+async fn overload_fleet(fleet: Fleet, seed: u64, client: Client, query_cost: Duration) -> f64 {
     fleet.freeze_version();
     fleet.take_filtered_task_count();
     // With another key, so that the first overload meets no estimate.
@@ -99,4 +113,15 @@ fn counts_keep_their_throughput_and_delay_no_other_key() {
     check_throughput(run_seeds(0..4, |seed| {
         check_overload(seed, FILTERED_COUNTS, Duration::from_millis(200))
     }));
+}
+
+#[test]
+fn keyword_searches_keep_their_throughput_and_delay_no_vector_search_of_their_own_key() {
+    #[tokio::main(flavor = "current_thread", start_paused = true)]
+    async fn check_keyword_overload(seed: u64) -> f64 {
+        let fleet = Fleet::start_with_seed(NODE_COUNT, Traffic::Uniform, seed).await;
+        fleet.add_text("lien").await;
+        overload_fleet(fleet, seed, KEYWORD_SEARCHES, Duration::from_millis(200)).await
+    }
+    check_throughput(run_seeds(0..2, check_keyword_overload));
 }

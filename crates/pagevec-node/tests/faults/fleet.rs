@@ -181,6 +181,16 @@ impl Fleet {
         self.kill_node(INDEXER_INDEX);
     }
 
+    /// Overwrites the first 10 rows, and gives them the attribute `text` with a text index.
+    pub async fn add_text(&self, text: &str) {
+        let mut upserts = generate_rows(0..10, DIMENSION);
+        upserts.attributes.iter_mut().for_each(|attributes| attributes.insert("text", text.into()));
+        let schema = serde_json::json!({"text": {"type": "string", "full_text_search": true}});
+        let schema = SchemaUpdate::from_json(&schema).unwrap();
+        let request = WriteRequest { upserts, schema, ..WriteRequest::default() };
+        self.draw_machine().node.write(&SCOPE, request).await.unwrap();
+    }
+
     /// Adds the attribute `name` to the schema and to one new row.
     pub async fn add_attribute(&self, name: &str) {
         let id = self.row_count.fetch_add(1, Ordering::Relaxed);

@@ -8,6 +8,7 @@ mod executor;
 mod forms;
 mod quota;
 mod read_memo;
+mod scan_stages;
 mod select;
 mod service;
 mod shared_round;

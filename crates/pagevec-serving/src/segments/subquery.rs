@@ -167,6 +167,9 @@ impl SegmentOperation for MaskedSelect {
         if let SelectMode::Attributes(select) = &self.query.mode {
             names.extend(select.attributes.iter().map(String::as_str));
         }
+        if let SelectMode::Ranking(select) = &self.query.mode {
+            names.extend(select.ranking.list_attribute_names());
+        }
         Some(names)
     }
 

@@ -1,6 +1,8 @@
 //! Orders, group counts, group limits, distance limits and shared reads, on rows of every type that span many
 //! segments, key pages, the log and its patches.
 
+mod keyword_ranking;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -25,11 +27,20 @@ struct Archive {
     nodes: Vec<Arc<Node>>,
     indexer: Arc<Node>,
     rows: BTreeMap<RowId, FoundRow>,
+    schema: SchemaUpdate,
 }
 
 impl Archive {
     /// Indexes `rows`. Later writes stay in the log.
     async fn start(rows: Vec<FoundRow>, configure: fn(&mut NodeConfig)) -> Self {
+        Self::start_with_schema(rows, SchemaUpdate::default(), configure).await
+    }
+
+    async fn start_with_schema(
+        rows: Vec<FoundRow>,
+        schema: SchemaUpdate,
+        configure: fn(&mut NodeConfig),
+    ) -> Self {
         let (bucket, network) = (Arc::new(InMemory::new()), MemoryNetwork::new(Duration::from_millis(1)));
         let mut nodes = Vec::new();
         for (seed, role) in (0..).zip([Role::Query, Role::Query, Role::Indexer]) {
@@ -42,7 +53,7 @@ impl Archive {
             nodes.push(Node::start(config, store, environment, network.bind(&address)).await.unwrap());
         }
         sleep(Duration::from_secs(10)).await;
-        let mut archive = Self { indexer: nodes.pop().unwrap(), nodes, rows: BTreeMap::new() };
+        let mut archive = Self { indexer: nodes.pop().unwrap(), nodes, rows: BTreeMap::new(), schema };
         for rows in rows.chunks(rows.len().div_ceil(5)) {
             archive.write_rows(rows.to_vec(), Vec::new(), Vec::new()).await;
         }
@@ -63,7 +74,7 @@ impl Archive {
             self.rows.entry(id.clone()).and_modify(|row| patch.apply_to(row.attributes.as_mut().unwrap()));
         }
         deletes.iter().for_each(|id| _ = self.rows.remove(id));
-        let schema = SchemaUpdate { metric: Some(SHAPE.metric), ..SchemaUpdate::default() };
+        let schema = SchemaUpdate { metric: Some(SHAPE.metric), ..self.schema.clone() };
         let request = WriteRequest { upserts, patches, deletes, schema, ..WriteRequest::default() };
         self.nodes[0].write(&SCOPE, request).await.unwrap();
     }

@@ -115,6 +115,7 @@ fn random_seeds_keep_every_invariant_with_text_filters() {
         "filtered search with unindexed patches",
         "import superseded by a delete filter",
         "patch by filter",
+        "patched text in a ranking",
         "rewritten patched row",
         "shared filter commit",
         "snapshot query",

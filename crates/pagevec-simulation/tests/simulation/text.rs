@@ -20,7 +20,7 @@ async fn read_all_groups(simulation: &Simulation) -> Result<()> {
         simulation.query(1, NAME, Query { group, ..Query::exact(1000) }).await?;
         simulation.count_rows(2, NAME, group).await?;
     }
-    Ok(())
+    simulation.search_labels(0, NAME).await
 }
 
 #[test]
@@ -54,6 +54,7 @@ fn existing_attribute_is_refused_until_its_runs_overlays_and_log_are_indexed() {
         };
         let result = simulation.call_node(1, async move |node| node.query(&SCOPE, search).await).await;
         assert_eq!(result.unwrap_err().code, ErrorCode::Conflict);
+        assert_eq!(simulation.search_labels(1, NAME).await.unwrap_err().code, ErrorCode::Conflict);
         let result = simulation.call_node(0, async move |node| node.write(&SCOPE, delete).await).await;
         assert_eq!(result.unwrap_err().code, ErrorCode::Conflict);
         drop(upload);

@@ -2,6 +2,7 @@
 
 mod consistency;
 mod copy;
+mod fusion;
 mod grouping;
 mod json;
 mod parsed_size;

@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pagevec_index::{Filter, ID_FIELD, Metric, Schema, SearchRequest, Strategy, VECTOR_FIELD, parse_metric};
-use pagevec_node::{GroupCountRequest, GroupLimit, LookupRequest, ReadRequest};
+use pagevec_index::{
+    Filter, ID_FIELD, Metric, Ranking, Schema, SearchRequest, Strategy, VECTOR_FIELD, parse_metric,
+};
+use pagevec_node::{GroupCountRequest, GroupLimit, LookupRequest, ReadRequest, TextSearchRequest};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::Value as Json;
 use serde_json::value::RawValue;
 
 use super::consistency::{Consistency, parse_max_staleness};
+use super::fusion::RankFusion;
 use super::grouping::{Labels, parse_aggregation, parse_group_limit};
 use super::rank_by::{MAX_KEY_COUNT, RankBy};
 use super::vector::VectorEncoding;
@@ -43,12 +46,16 @@ struct QueryBody {
     snapshot: Option<String>,
     /// Makes this a [`MultiQueryBody`].
     queries: Option<IgnoredAny>,
+    rerank_by: Option<IgnoredAny>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct MultiQueryBody {
     queries: Vec<Box<RawValue>>,
+    rerank_by: Option<ExactJson>,
+    limit: Option<ExactJson>,
+    offset: Option<u32>,
     vector_encoding: Option<VectorEncoding>,
     /// [`QueryBody`] has parsed these.
     #[serde(rename = "consistency")]
@@ -75,6 +82,10 @@ pub struct Projection {
 }
 
 impl Projection {
+    pub(super) fn include_all(vector_encoding: VectorEncoding) -> Self {
+        Self { names: BTreeSet::new(), is_inverted: true, vector_encoding }
+    }
+
     /// Whether the response includes the attribute or vector called `name`.
     pub fn includes_field(&self, name: &str) -> bool {
         self.names.contains(name) != self.is_inverted
@@ -115,6 +126,8 @@ pub struct ParsedQuery {
     pub formats: Vec<ResultFormat>,
     /// Whether the response has a list of results.
     pub is_multi_query: bool,
+    /// Merges that list into one result.
+    pub fusion: Option<RankFusion>,
     /// The metrics that the client expects the namespace to have.
     pub expected_metrics: Vec<Metric>,
 }
@@ -131,7 +144,7 @@ pub fn parse_query(bytes: &[u8]) -> Result<ParsedQuery, ApiError> {
     if !query.is_multi_query {
         return query.add_request(body).map(|()| query);
     }
-    let MultiQueryBody { queries, vector_encoding, .. } = parse_json(bytes)?;
+    let MultiQueryBody { queries, vector_encoding, rerank_by, limit, offset, .. } = parse_json(bytes)?;
     check_row_count("the length of queries", queries.len() as i64, MAX_QUERY_COUNT)?;
     for (index, json) in queries.iter().enumerate() {
         let add_request = |body: QueryBody| {
@@ -142,10 +155,37 @@ pub fn parse_query(bytes: &[u8]) -> Result<ParsedQuery, ApiError> {
             error
         })?;
     }
+    if rerank_by.is_none() && (limit.is_some() || offset.is_some()) {
+        return Err(ApiError::invalid("limit and offset beside queries need rerank_by"));
+    }
+    query.fusion = rerank_by.map(|json| query.parse_fusion(json, limit, offset)).transpose()?;
     Ok(query)
 }
 
 impl ParsedQuery {
+    fn parse_fusion(
+        &self,
+        ExactJson(rerank_by): ExactJson,
+        limit: Option<ExactJson>,
+        offset: Option<u32>,
+    ) -> Result<RankFusion, ApiError> {
+        let (limit, group_limit) = parse_limits(None, limit)?;
+        let is_aggregation =
+            |request| matches!(request, &ReadRequest::Count(_) | &ReadRequest::GroupCounts(_));
+        let mut encodings = self.formats.iter().map(|format| format.projection.vector_encoding);
+        let message = if group_limit.is_some() {
+            "rerank_by excludes limit.per; set it in the queries"
+        } else if self.requests.iter().any(is_aggregation) {
+            "rerank_by excludes aggregate_by"
+        } else if encodings.any(|encoding| encoding != self.formats[0].projection.vector_encoding) {
+            "rerank_by needs the same vector_encoding in all queries"
+        } else {
+            let offset = offset.unwrap_or(0) as usize;
+            return RankFusion::parse(&rerank_by, self.requests.len(), offset, limit.unwrap_or(usize::MAX));
+        };
+        Err(ApiError::invalid(message))
+    }
+
     fn add_request(&mut self, mut body: QueryBody) -> Result<(), ApiError> {
         let group_by = match body.group_by.take() {
             None => Vec::new(),
@@ -196,6 +236,15 @@ impl ParsedQuery {
                 };
                 ReadRequest::Search { request, offset, group_limit }
             }
+            (None, Some(RankBy::Text(json))) => ReadRequest::TextSearch(TextSearchRequest {
+                ranking: Ranking::from_json(&json)?,
+                filter,
+                top_k: add_offset(row_count.unwrap_or(DEFAULT_TOP_K))?,
+                offset,
+                group_limit,
+                include_vector,
+                include_attributes,
+            }),
             (None, rank_by) => {
                 let (sort_keys, descending) = match rank_by {
                     Some(RankBy::Order { sort_keys, is_id_descending }) => (sort_keys, is_id_descending),
@@ -225,8 +274,11 @@ impl ParsedQuery {
 fn check_combination(body: &QueryBody, has_groups: bool) -> Result<(), ApiError> {
     if matches!(body.rank_by, Some(RankBy::Unsupported)) {
         return Err(ApiError::unsupported(format!(
-            r#"this rank_by is not supported; use ["vector", "ANN", vector], ["vector", "kNN", vector], [name, "asc"], [name, "desc"], or an array of up to {MAX_KEY_COUNT} such pairs in which only the last name may be "id""#,
+            r#"this rank_by is not supported; use ["vector", "ANN", vector], ["vector", "kNN", vector], [name, "BM25", text], "Sum", "Max" or "Product" of those clauses, [name, "asc"], [name, "desc"], or an array of up to {MAX_KEY_COUNT} such pairs in which only the last name may be "id""#,
         )));
+    }
+    if body.rerank_by.is_some() {
+        return Err(ApiError::unsupported("rerank_by is supported only beside queries"));
     }
     let selects_rows = body.rank_by.is_some()
         || body.offset.is_some()

@@ -14,8 +14,16 @@ use super::{ExactJson, WireVector};
 pub(super) const MAX_KEY_COUNT: usize = 8;
 
 pub(super) enum RankBy {
-    Vector { vector: Vec<f32>, is_exact: bool },
-    Order { sort_keys: Vec<SortKey>, is_id_descending: bool },
+    Vector {
+        vector: Vec<f32>,
+        is_exact: bool,
+    },
+    Order {
+        sort_keys: Vec<SortKey>,
+        is_id_descending: bool,
+    },
+    /// The input of [`Ranking::from_json`](pagevec_index::Ranking::from_json).
+    Text(Json),
     Unsupported,
 }
 
@@ -72,6 +80,14 @@ impl<'de> Visitor<'de> for RankByVisitor {
                 let vector: Option<WireVector> = sequence.next_element()?;
                 let vector = vector.ok_or_else(|| de::Error::custom("the query vector is missing"))?.0;
                 Some(RankBy::Vector { vector, is_exact: function == "kNN" })
+            } else if function == "BM25"
+                || (!function.is_string() && ["Sum", "Max", "Product"].iter().any(|name| first == *name))
+            {
+                let mut elements = vec![first, function];
+                // A clause has at most these two further elements.
+                elements.extend(read_element()?);
+                elements.extend(read_element()?);
+                Some(RankBy::Text(Json::Array(elements)))
             } else {
                 RankBy::from_pairs(&[Json::Array(vec![first, function])])
             }

@@ -10,18 +10,19 @@ use pagevec_node::{FoundRow, GroupCount, QueryStatistics, ReadResult, get_stage_
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
 
+use super::fusion::RankFusion;
 use super::grouping::Labels;
 use super::query::MAX_TOP_K;
-use super::vector::EncodedVector;
+use super::vector::{EncodedVector, VectorEncoding};
 use super::{Projection, ResultFormat};
 use crate::http::ApiError;
 
 /// A row of a search or of a lookup.
 pub struct ResultRow {
-    id: RowId,
-    distance: Option<f32>,
-    vector: Option<Vec<f32>>,
-    attributes: Attributes,
+    pub(super) id: RowId,
+    pub(super) distance: Option<f32>,
+    pub(super) vector: Option<Vec<f32>>,
+    pub(super) attributes: Attributes,
 }
 
 impl From<Hit> for ResultRow {
@@ -146,6 +147,21 @@ impl QueryResult {
             }
             ReadResult::Groups(groups) => Self::AggregationGroups(WireGroups { groups, labels }),
         })
+    }
+
+    /// Merges `results`, which must be rows with the same vector encoding, into one list.
+    pub fn fuse_results(results: Vec<Self>, fusion: &RankFusion) -> Self {
+        let mut vector_encoding = VectorEncoding::default();
+        let project_rows = |result| {
+            let Self::Rows(WireRows { mut rows, projection }) = result else {
+                unreachable!("rerank_by excludes aggregate_by")
+            };
+            rows.iter_mut().for_each(|row| row.attributes.retain(|name| projection.includes_field(name)));
+            vector_encoding = projection.vector_encoding;
+            rows
+        };
+        let rows = fusion.fuse_lists(results.into_iter().map(project_rows));
+        Self::Rows(WireRows::new(rows, Projection::include_all(vector_encoding)))
     }
 
     /// Returns the size of the result, given that of each list of rows.

@@ -118,13 +118,13 @@ fn unsupported_fields_are_refused_by_name() {
         assert!(error.code == Code::Unsupported && error.message.contains(name), "{error}");
     }
     for body in [
-        json!({"top_k": 1, "rank_by": ["text", "BM25", "fox"]}),
+        json!({"top_k": 1, "rank_by": ["text", "SparseKNN", {"fox": 1}]}),
         json!({"top_k": 1, "rank_by": ["vector", "desc"]}),
         json!({"top_k": 1, "rank_by": [["id", "asc"], ["date", "desc"]]}),
-        json!({"top_k": 1, "rank_by": ["Sum", [["text", "BM25", "fox"]]]}),
+        json!({"top_k": 1, "rank_by": ["Saturate", ["text", "BM25", "fox"], {}]}),
         json!({"top_k": 1, "rank_by": ["vector", "ANN", [1], {}]}),
         json!({"limit": {"total": 1, "each": {}}}),
-        json!({"queries": [{"top_k": 1}], "rerank_by": ["RRF"]}),
+        json!({"queries": [{"top_k": 1}], "rerank_by": {"model": "large"}}),
         json!({"queries": [{"top_k": 1}], "top_k": 1}),
         json!({"aggregate_by": {"total": ["Count"]}, "group_by": [{"year": ["Year", "date"]}]}),
         json!({"aggregate_by": {"total": ["Sum", "size"]}}),
@@ -165,6 +165,41 @@ fn only_eventual_consistency_has_a_staleness_and_at_most_60_seconds() {
                 parse_query_json(&body).map(|query| query.max_staleness.map(|bound| bound.as_secs()));
             assert_eq!(seconds.map_err(|error| error.code.get_name()), expected_seconds, "{body}");
         }
+    }
+}
+
+#[test]
+fn invalid_rankings_and_fusions_name_their_cause() {
+    let clause = json!(["text", "BM25", "fox"]);
+    let rank = |rank_by| json!({"rank_by": rank_by});
+    let query = rank(clause.clone());
+    let fuse = |options| json!({"queries": [query], "rerank_by": ["RRF", options]});
+    for (body, expected) in [
+        (rank(json!(["text", "BM25", ["fox"]])), "BM25: expected a string"),
+        (rank(json!(["text", "BM25", "fox", {"slop": 1}])), "last_as_prefix"),
+        (rank(json!(["text", "BM25"])), r#"got ["text","BM25"]"#),
+        (rank(json!(["Sum", []])), "at least one operand"),
+        (rank(json!(["Max", [["vector", "ANN", [1]]]])), r#"got ["vector","ANN",[1]]"#),
+        (rank(json!(["Sum", vec![&clause; 128]])), "the limit is 128"),
+        (rank(json!(["Product", clause, clause])), "must be a number"),
+        (rank(json!(["Product", -0.1, clause])), "got -0.1"),
+        (rank(json!(["Product", 1e6, ["Product", clause, 1e6]])), "product of nested ones"),
+        (json!({"rank_by": clause, "max_distance": 1}), "max_distance needs"),
+        (fuse(json!({"weights": [1, 2]})), "2 weights for 1 queries"),
+        (fuse(json!({"weights": [0]})), "got 0"),
+        (fuse(json!({"rank_constant": 0})), "rank_constant"),
+        (fuse(json!({"k": 1})), "unknown field `k`"),
+        (json!({"queries": [query], "limit": 1}), "need rerank_by"),
+        (
+            json!({"queries": [{"aggregate_by": {"n": ["Count"]}}], "rerank_by": ["RRF"]}),
+            "excludes aggregate_by",
+        ),
+    ] {
+        let error = parse_query_json(&body).unwrap_err();
+        assert!(error.message.contains(expected), "{body}: {error}");
+    }
+    for rank_by in [json!(["Sum", "desc"]), json!(["Product", "BM25", "fox"])] {
+        parse_query_json(&json!({"rank_by": rank_by, "top_k": 1})).unwrap();
     }
 }
 

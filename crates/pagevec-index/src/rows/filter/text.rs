@@ -32,6 +32,10 @@ pub struct TextCondition {
 enum TextOperator {
     Tokens(TokenOperator),
     Pattern(PatternSyntax),
+    /// A clause of a [`Ranking`](crate::Ranking). As a condition, it matches the rows with a positive score.
+    Bm25 {
+        last_as_prefix: bool,
+    },
 }
 
 #[derive(Debug)]
@@ -98,27 +102,46 @@ impl TextCondition {
             "IGlob" | "NotIGlob" => TextOperator::Pattern(PatternSyntax::CaseInsensitiveGlob),
             _ => TextOperator::Pattern(PatternSyntax::Regex),
         };
+        let filter = Filter::Text(Self::new(attribute, operator, operand)?.into());
+        Ok(if operator_name.starts_with("Not") { !filter } else { filter })
+    }
+
+    /// Parses `[attribute, "BM25", operand, options]`.
+    pub(crate) fn parse_clause(
+        attribute: &str,
+        operand: &Json,
+        options: &Json,
+    ) -> Result<Self, InvalidInput> {
+        Self::new(
+            attribute,
+            TextOperator::Bm25 { last_as_prefix: parse_option(options, "last_as_prefix")? },
+            operand,
+        )
+    }
+
+    fn new(attribute: &str, operator: TextOperator, operand: &Json) -> Result<Self, InvalidInput> {
         let Some(operand) = operand.as_str() else {
             return Err(InvalidInput::new(format!("expected a string, got {}", abbreviate_text(operand))));
         };
-        let filter = Filter::Text(Arc::new(Self {
+        Ok(Self {
             attribute: attribute.to_owned(),
             operator,
             operand: operand.to_owned(),
             index: TextIndexSet::default(),
             is_backfilled: false,
             matcher: OnceLock::new(),
-        }));
-        Ok(if operator_name.starts_with("Not") { !filter } else { filter })
+        })
     }
 
     /// Checks the attribute and the operand, and binds the condition to the analyzer in `schema`.
-    pub(super) fn conform_to(self: &mut Arc<Self>, schema: &Schema) -> Result<(), InvalidInput> {
+    pub(crate) fn conform_to(self: &mut Arc<Self>, schema: &Schema) -> Result<(), InvalidInput> {
         let Some(options) = schema.attributes.get(&self.attribute).map(|declared| declared.text) else {
             return Err(InvalidInput::new("attribute not found in the schema"));
         };
         let (option_name, is_enabled) = match self.operator {
-            TextOperator::Tokens(_) => ("full_text_search", options.full_text_search.is_some()),
+            TextOperator::Tokens(_) | TextOperator::Bm25 { .. } => {
+                ("full_text_search", options.full_text_search.is_some())
+            }
             TextOperator::Pattern(PatternSyntax::Regex) => ("regex", options.regex),
             TextOperator::Pattern(_) => ("glob", options.glob),
         };
@@ -145,6 +168,7 @@ impl TextCondition {
             TextOperator::Pattern(PatternSyntax::Glob) => "Glob",
             TextOperator::Pattern(PatternSyntax::CaseInsensitiveGlob) => "IGlob",
             TextOperator::Pattern(PatternSyntax::Regex) => "Regex",
+            TextOperator::Bm25 { .. } => "BM25",
         }
     }
 
@@ -157,6 +181,10 @@ impl TextCondition {
         let compile_operand = || match self.operator {
             TextOperator::Tokens(operator) => {
                 TokenQuery::new(self.index.tokens.unwrap_or_default(), operator, &self.operand)
+                    .map(TextMatcher::Tokens)
+            }
+            TextOperator::Bm25 { last_as_prefix } => {
+                TokenQuery::for_ranking(self.index.tokens.unwrap_or_default(), last_as_prefix, &self.operand)
                     .map(TextMatcher::Tokens)
             }
             TextOperator::Pattern(syntax) => Pattern::new(syntax, &self.operand).map(TextMatcher::Pattern),
@@ -174,7 +202,7 @@ impl TextCondition {
     }
 
     /// See [`Filter::count_conditions`].
-    pub(super) fn count_conditions(&self) -> usize {
+    pub(crate) fn count_conditions(&self) -> usize {
         if self.is_pattern() {
             return PATTERN_CONDITION_COUNT;
         }

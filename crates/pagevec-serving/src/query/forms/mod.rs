@@ -2,8 +2,10 @@
 
 mod counts;
 mod group_search;
+mod groups;
 mod lookup;
 mod search;
+mod text_search;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -50,6 +52,7 @@ impl<'a> VersionReader<'a> {
             ReadRequest::Search { request, offset, group_limit: Some(limit) } => {
                 self.execute_group_search(index, request, *offset, limit, ticket).boxed()
             }
+            ReadRequest::TextSearch(request) => self.execute_text_search(request).boxed(),
             ReadRequest::Lookup(request) => self.execute_lookup(request).boxed(),
             ReadRequest::Count(filter) => self.count_rows(filter.clone()).boxed(),
             ReadRequest::GroupCounts(request) => self.count_groups(request).boxed(),

@@ -64,6 +64,7 @@ async fn answer_query(
                 row_count += round_top_k(request.top_k);
                 dimension = Some(request.vector.len().min(MAX_DIMENSION));
             }
+            ReadRequest::TextSearch(search) => row_count += search.top_k,
             ReadRequest::Lookup(lookup) => row_count += lookup.limit,
             ReadRequest::Count(_) | ReadRequest::GroupCounts(_) => {}
         }
@@ -111,6 +112,9 @@ async fn answer_query(
     let results =
         results.into_iter().zip(query.formats).map(|(result, format)| QueryResult::new(result, format));
     let mut results = results.collect::<Result<Vec<_>, _>>()?;
+    if let Some(fusion) = &query.fusion {
+        results = vec![QueryResult::fuse_results(results, fusion)];
+    }
     let result = if query.is_multi_query { QueryResult::Results(results) } else { results.swap_remove(0) };
     // The records are freed by now.
     let row_bytes = result.sum_bytes(WireRows::estimate_memory_bytes);

@@ -12,13 +12,13 @@ use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_error::Result;
 use pagevec_index::{
-    Filter, Hit, Operator, ScalarType, Search, SearchOutput, SearchRequest, Strategy, Value, ValueKey,
-    retain_first_of_groups,
+    Filter, Hit, ScalarType, Search, SearchOutput, SearchRequest, Strategy, ValueKey, retain_first_of_groups,
 };
 use rustc_hash::FxHashSet;
 
 use self::plan::Planner;
 use super::ReadOutput;
+use super::groups::Group;
 use super::search::{conform_search, run_search};
 use crate::query::shared_round::RoundTicket;
 use crate::query::version_reader::VersionReader;
@@ -26,8 +26,6 @@ use crate::request::GroupLimit;
 
 const MAX_CONCURRENT_GROUP_COUNT: usize = 128;
 
-/// The value of each attribute of a [`GroupLimit`].
-type Group = Vec<ValueKey>;
 /// Several steps can return one hit, whose memory is charged once.
 type GroupedHit = (Group, Arc<Hit>);
 
@@ -210,7 +208,7 @@ impl GroupSearch<'_> {
 
     async fn create_search(&self, request: SearchRequest, partial: &PartialSearch) -> Result<Search> {
         let condition = (!partial.groups.is_empty()).then(|| {
-            let is_inside = self.create_group_filter(&Vec::from_iter(&partial.groups), 0);
+            let is_inside = self.limit.create_filter(&self.group_types, &partial.groups);
             if partial.is_outside { !is_inside } else { is_inside }
         });
         let filter =
@@ -218,34 +216,12 @@ impl GroupSearch<'_> {
         let request = SearchRequest { filter, top_k: partial.top_k, ..request };
         self.reader.service.create_conformed_search(self.reader.version, request, 0).await
     }
-
-    /// Matches the rows of the sorted `groups`, among those with their common first `depth` values.
-    fn create_group_filter(&self, groups: &[&Group], depth: usize) -> Filter {
-        let attribute = &self.limit.attributes[depth];
-        let (mut alternatives, mut values) = (Vec::new(), Vec::new());
-        for groups in groups.chunk_by(|left, right| left[depth] == right[depth]) {
-            let is_equal =
-                |value| Filter::Compare { attribute: attribute.clone(), operator: Operator::Eq, value };
-            match groups[0][depth].to_scalar(self.group_types[depth]) {
-                value if depth + 1 < self.group_types.len() => {
-                    alternatives.push(Filter::And(vec![
-                        is_equal(value),
-                        self.create_group_filter(groups, depth + 1),
-                    ]));
-                }
-                Some(value) => values.push(value),
-                None => alternatives.push(is_equal(None)),
-            }
-        }
-        if !values.is_empty() {
-            alternatives.push(Filter::compare(attribute, Operator::In, Value::Array(values)));
-        }
-        if alternatives.len() == 1 { alternatives.swap_remove(0) } else { Filter::Or(alternatives) }
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use pagevec_index::Value;
+
     use super::*;
 
     #[test]

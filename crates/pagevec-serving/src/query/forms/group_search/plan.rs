@@ -4,10 +4,7 @@
 use std::collections::BTreeMap;
 
 use pagevec_error::Result;
-use pagevec_index::{
-    AttributeOutput, AttributeSelect, SearchRequest, SelectMode, Strategy, retain_first_of_groups,
-};
-use roaring::RoaringBitmap;
+use pagevec_index::{RowLocation, SearchRequest, Strategy, retain_first_of_groups};
 use rustc_hash::FxHashMap;
 
 use super::{Group, GroupSearch, PartialSearch};
@@ -97,9 +94,8 @@ impl<'a> Planner<'a> {
     }
 
     async fn estimate_rows(&mut self, top_k: usize) -> Result<Vec<(f32, Group)>> {
-        let GroupSearch {
-            reader: VersionReader { service, namespace, version, state }, request, limit, ..
-        } = self.search;
+        let GroupSearch { reader, request, limit, .. } = self.search;
+        let VersionReader { service, version, state, .. } = reader;
         let request = SearchRequest { strategy: Strategy::LookAhead, recall_target: None, ..request.clone() };
         let partial =
             PartialSearch { groups: self.large_groups.keys().cloned().collect(), is_outside: true, top_k };
@@ -107,25 +103,10 @@ impl<'a> Planner<'a> {
         let backend = service.create_backend(version, &search, &state.lookups);
         let estimates = search.estimate_nearest_rows(&version.log, &backend).await?;
         self.scanned_code_count += estimates.scanned_code_count;
-        let mut positions = BTreeMap::<_, RoaringBitmap>::new();
-        estimates
-            .rows
-            .iter()
-            .for_each(|row| _ = positions.entry(row.artifact_id).or_default().insert(row.position));
-        let select = AttributeSelect {
-            attributes: limit.attributes.clone(),
-            output: AttributeOutput::RowsAt(positions),
-        };
+        let locations =
+            estimates.rows.iter().map(|row| RowLocation { run_id: row.artifact_id, position: row.position });
         let _guard = state.lookups.lock_stage().await;
-        let reply = service
-            .select_conformed_rows(namespace, version, None, SelectMode::Attributes(select.into()))
-            .await?;
-        let mut groups: FxHashMap<_, _> = reply
-            .attributes
-            .rows
-            .into_iter()
-            .map(|row| ((row.record.artifact_id, row.position), row.keys))
-            .collect();
+        let mut groups = reader.fetch_indexed_groups(limit, Vec::from_iter(locations)).await?;
         let rows = estimates.rows.iter();
         Ok(rows
             .filter_map(|row| Some((row.squared_distance, groups.remove(&(row.artifact_id, row.position))?)))
