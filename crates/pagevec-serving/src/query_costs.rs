@@ -111,6 +111,13 @@ impl State {
         output
     }
 
+    /// Resets the estimate of the flow `key` unless it has running queries, because its next ones may be much cheaper.
+    fn expire_idle_estimate(&mut self, key: FlowKey) {
+        if self.flows.get(&key).is_some_and(|flow| flow.running_count == 0 && !flow.mean_cost.is_zero()) {
+            self.flows.remove(&key);
+        }
+    }
+
     /// Returns whether the flow `key` has its max-min fair share of `budget`, or its API key is at its limit.
     fn is_share_used(&self, key @ (tenant_id, _): FlowKey, budget: Duration) -> bool {
         if self.running_cost < budget {
@@ -151,6 +158,9 @@ impl CostLedger {
         let key = (tenant_id, requests.iter().map(CostClass::from).max().unwrap_or(CostClass::Search));
         let mut state = self.state.lock();
         let growth = state.last_queue_time.map_or(f64::INFINITY, |time| time.elapsed().as_secs_f64().exp2());
+        if growth >= MAX_BUDGET_FACTOR {
+            state.expire_idle_estimate(key);
+        }
         if state.is_share_used(key, self.min_budget.mul_f64(growth.min(MAX_BUDGET_FACTOR))) {
             return Err(report_refusal());
         }

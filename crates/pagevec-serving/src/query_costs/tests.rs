@@ -38,8 +38,9 @@ async fn budget_is_shared_among_tenants_and_classes() {
     assert_eq!(fill_share(&ledger, first_id, &search).len(), 1000);
     drop(accounts);
     assert_eq!(fill_share(&ledger, first_id, &vec![ReadRequest::Count(None); 5]).len(), 2);
+    let running_accounts = fill_share(&ledger, first_id, &COUNT);
     tokio::time::advance(Duration::from_secs(10)).await;
-    assert_eq!(fill_share(&ledger, first_id, &COUNT).len(), 40);
+    assert_eq!(running_accounts.len() + fill_share(&ledger, first_id, &COUNT).len(), 40);
 }
 
 #[tokio::test(start_paused = true)]
@@ -55,7 +56,6 @@ async fn many_namespaces_do_not_multiply_the_share_of_a_key() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an idle node refuses part of a burst")]
 async fn cost_of_one_query_expires_during_an_idle_period() {
     let ledger = CostLedger::new(2);
     let tenant_id = measure_cost(&ledger, Scope::new("first", "documents"), &COUNT, 350).await;
