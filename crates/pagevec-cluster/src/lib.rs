@@ -123,7 +123,9 @@ impl Cluster {
         transport: Arc<dyn Transport>,
     ) -> Result<Arc<Self>, Error> {
         let rpc_address = transport.get_address();
-        let credentials = Credentials::load(&store, &environment).await?;
+        let credentials = store
+            .retry_while_congested(Error::is_transient, || Credentials::load(&store, &environment))
+            .await?;
         let authority_hash = blake3::hash(&credentials.authority);
         let local = Member {
             id: compute_node_id(&credentials.certificate),
@@ -156,7 +158,10 @@ impl Cluster {
             round_finished: Notify::new(),
             requested_probe_ids: Mutex::default(),
         });
-        cluster.view.list_heartbeats(false).await?;
+        cluster
+            .store
+            .retry_while_congested(Error::is_transient, || cluster.view.list_heartbeats(false))
+            .await?;
         cluster
             .view
             .update_directory(|directory| directory.local.generation = directory.compute_next_generation());

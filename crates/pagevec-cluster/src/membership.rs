@@ -42,8 +42,8 @@ impl Cluster {
         self.register_link_probe_handler();
         // Each node writes before it lists, so of two nodes that start together at least one sees the
         // other and announces itself.
-        self.view.write_heartbeat().await?;
-        self.view.list_heartbeats(false).await?;
+        self.store.retry_while_congested(Error::is_transient, || self.view.write_heartbeat()).await?;
+        self.store.retry_while_congested(Error::is_transient, || self.view.list_heartbeats(false)).await?;
         self.announce().await;
         self.spawn(self.clone().send_heartbeats());
         self.spawn(self.clone().delete_stale_heartbeats());

@@ -13,7 +13,7 @@ const WRITER_COUNT: usize = 4;
 const MAX_RACE_COUNT: usize = 8;
 const RACE_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Some stores allow only one write of an object per second.
-const STALE_WRITE_RETRY_DELAY: Duration = Duration::from_millis(500);
+const SAME_KEY_RETRY_DELAY: Duration = Duration::from_millis(1100);
 /// A store that lists in another order passes with a probability of 1 in 8 factorial.
 const LISTED_KEY_COUNT: usize = 8;
 
@@ -45,7 +45,14 @@ impl Store {
         let Some((_, version)) = self.get(key, Priority::Head).await? else {
             return Err(StoreError::Configuration { message: format!("{key} is missing after a write") });
         };
-        self.race_swaps(key, "If-Match", Some(&version)).await
+        let race_updates = || self.race_swaps(key, "If-Match", Some(&version));
+        match race_updates().await {
+            Err(StoreError::Throttled { .. }) => {
+                tokio::time::sleep(SAME_KEY_RETRY_DELAY).await;
+                race_updates().await
+            }
+            result => result,
+        }
     }
 
     async fn race_swaps(
@@ -97,8 +104,10 @@ impl Store {
                     );
                     return Err(StoreError::Configuration { message });
                 }
-                SwapOutcome::Unknown(_) if attempt_count < MAX_RACE_COUNT => {
-                    tokio::time::sleep(STALE_WRITE_RETRY_DELAY).await;
+                SwapOutcome::Unknown(_) | SwapOutcome::Refused(StoreError::Throttled { .. })
+                    if attempt_count < MAX_RACE_COUNT =>
+                {
+                    tokio::time::sleep(SAME_KEY_RETRY_DELAY).await;
                 }
                 SwapOutcome::Refused(error) | SwapOutcome::Unknown(error) => return Err(error),
             }

@@ -1,8 +1,10 @@
 //! The store client that all other crates use.
 
+use std::fmt::Display;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -21,6 +23,7 @@ use crate::{
 };
 
 const PARALLEL_CHUNK_COUNT: usize = 8;
+const STARTUP_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The [`FailedTransfer::byte_count`] of a [`Store::get`], whose size is unknown.
 const ASSUMED_OBJECT_BYTES: u64 = 64 << 10;
 
@@ -80,12 +83,36 @@ impl Store {
     /// Opens the store of `config`, and refuses it unless its conditional writes and its listings pass a test.
     pub async fn connect(config: &StoreConfig, environment: Environment) -> Result<Self, StoreError> {
         let store = Self::open(config, environment)?;
-        store.verify_conditional_writes().await?;
-        store.0.removes_trailing_dots.store(store.verify_listings().await?, Ordering::Relaxed);
-        if store.probe_versioning().await? {
+        store.retry_while_congested(StoreError::is_transient, || store.verify_conditional_writes()).await?;
+        let removes_trailing_dots =
+            store.retry_while_congested(StoreError::is_transient, || store.verify_listings()).await?;
+        store.0.removes_trailing_dots.store(removes_trailing_dots, Ordering::Relaxed);
+        if store.retry_while_congested(StoreError::is_transient, || store.probe_versioning()).await? {
             tracing::warn!(store = config.url, "{VERSIONING_MESSAGE}");
         }
         Ok(store)
+    }
+
+    /// Repeats a step of a node's startup for as long as its error `is_transient` and requests time out or are throttled.
+    /// Any other failure, such as a refused connection, is returned.
+    pub async fn retry_while_congested<T, E: Display, F: Future<Output = Result<T, E>>>(
+        &self,
+        is_transient: fn(&E) -> bool,
+        run_step: impl Fn() -> F,
+    ) -> Result<T, E> {
+        loop {
+            let initial_count = self.0.scheduler.count_congested_attempts();
+            match run_step().await {
+                Err(error)
+                    if is_transient(&error)
+                        && self.0.scheduler.count_congested_attempts() > initial_count =>
+                {
+                    tracing::warn!(%error, "store requests time out or are throttled; retrying the startup");
+                }
+                result => return result,
+            }
+            tokio::time::sleep(self.0.environment.add_jitter(STARTUP_RETRY_DELAY)).await;
+        }
     }
 
     /// Opens the store of `config` without sending a request, for callers that never [`Store::swap`].

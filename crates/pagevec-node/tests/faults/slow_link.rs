@@ -21,6 +21,22 @@ async fn start_node() -> (Arc<Bucket>, Arc<Node>) {
     (bucket, Node::start(config, store, environment, transport).await.unwrap())
 }
 
+#[tokio::test(start_paused = true)]
+async fn node_starts_after_a_minute_of_store_timeouts() {
+    let environment = Environment::simulated(1);
+    let bucket = Bucket::new(environment.clone());
+    let store = Store::new(Arc::new(StoreLink::new(bucket.clone(), Some(0))), environment.clone());
+    let config = NodeConfig::new(Role::Query, 1 << 30, "node:1".to_owned());
+    let transport = MemoryNetwork::new(Duration::from_millis(1)).bind("node:1");
+    let normal_latency_ms = std::mem::replace(&mut *bucket.latency_ms.lock(), 5000..6000);
+    let end_fault = async {
+        sleep(Duration::from_secs(60)).await;
+        *bucket.latency_ms.lock() = normal_latency_ms;
+    };
+    let (node, ()) = tokio::join!(Node::start(config, store, environment, transport), end_fault);
+    node.unwrap().stop();
+}
+
 /// Writes log objects whose index sections have about 1 KB per row.
 async fn write_log(node: &Node, name: &str, row_count: u64) {
     for first_id in (0..row_count).step_by(200) {

@@ -50,6 +50,8 @@ struct State {
     last_successful_read_start: Option<Instant>,
     /// The latest start of a query's read that has timed out.
     last_timed_out_read_start: Option<Instant>,
+    /// The attempts that have timed out or were throttled.
+    congested_attempt_count: u64,
 }
 
 impl State {
@@ -69,6 +71,7 @@ impl Scheduler {
             hedge_budget: Budget::new(0.1, 20.0),
             last_successful_read_start: None,
             last_timed_out_read_start: None,
+            congested_attempt_count: 0,
         };
         Self {
             environment,
@@ -237,12 +240,14 @@ impl Scheduler {
             Err(StoreError::Throttled { .. }) => {
                 state.rate_limits.get_or_insert(request, now).record_response(now, true);
                 state.hedge_budget.try_spend();
+                state.congested_attempt_count += 1;
                 self.telemetry.throttled_attempts.increment(1);
             }
             Err(StoreError::Unavailable { .. }) => {
                 if request.priority == Priority::Query && now - start >= attempt_timeout {
                     state.last_timed_out_read_start = state.last_timed_out_read_start.max(Some(start));
                 }
+                state.congested_attempt_count += u64::from(now - start >= attempt_timeout);
                 state.admission.record_failure(now);
                 self.telemetry.failed_attempts.increment(1);
             }
@@ -261,6 +266,10 @@ impl Scheduler {
             }
         }
         result
+    }
+
+    pub fn count_congested_attempts(&self) -> u64 {
+        self.state.lock().congested_attempt_count
     }
 
     pub fn has_timed_out_reads(&self) -> bool {
