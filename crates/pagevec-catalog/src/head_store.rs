@@ -1,5 +1,6 @@
 //! Reading, swapping and listing heads.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -7,8 +8,11 @@ use futures::TryStreamExt;
 use pagevec_storage::{ObjectVersion, Priority, Store, StoreError, SwapError, retry_on_corruption, seal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::keys::{HEAD_DIRECTORY, format_head_key, parse_head_key};
+use crate::keys::{
+    HEAD_COPY_DIRECTORY, HEAD_DIRECTORY, format_head_copy_key, format_head_key, parse_head_key,
+};
 use crate::tombstones::format_tombstone_key;
 use crate::upgrade::UpgradeImports;
 use crate::{Head, Receipts, upgrade};
@@ -114,6 +118,26 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + UpgradeImports> StoredHead<
 pub async fn list_namespace_names(store: &Store) -> Result<Vec<String>, StoreError> {
     let entries = store.list(HEAD_DIRECTORY, None, None, Priority::Background).await?;
     Ok(entries.iter().filter_map(|entry| parse_head_key(&entry.key)).map(str::to_owned).collect())
+}
+
+/// Like [`list_namespace_names`], and with a hash of the ETags of each head and its copy. A name has none if either is
+/// missing, or if there are fewer than `min_head_count` heads.
+pub async fn list_head_fingerprints(
+    store: &Store,
+    min_head_count: usize,
+) -> Result<Vec<(String, Option<u128>)>, StoreError> {
+    let heads = store.list(HEAD_DIRECTORY, None, None, Priority::Background).await?;
+    let mut copy_versions = BTreeMap::new();
+    if heads.len() >= min_head_count {
+        let copies = store.list(HEAD_COPY_DIRECTORY, None, None, Priority::Background).await?;
+        copy_versions.extend(copies.into_iter().map(|copy| (copy.key, copy.version)));
+    }
+    let compute_fingerprint = |name: &str, head_version: &ObjectVersion| {
+        let copy_e_tag = copy_versions.get(&format_head_copy_key(name))?.get_e_tag()?;
+        Some(xxh3_128(format!("{} {copy_e_tag}", head_version.get_e_tag()?).as_bytes()))
+    };
+    let named_heads = heads.iter().filter_map(|head| Some((parse_head_key(&head.key)?, &head.version)));
+    Ok(named_heads.map(|(name, version)| (name.to_owned(), compute_fingerprint(name, version))).collect())
 }
 
 /// Returns the `count` namespaces with the latest swaps, among those in the first page of a listing.

@@ -48,7 +48,9 @@ pub use garbage::{
 };
 pub use head::{Head, IndexPointer, Job, JobKind, Publication, PublicationKind, RecallAlarm};
 pub use head_copy::{HeadCopy, HeadPair};
-pub use head_store::{HeadContent, StoredHead, list_namespace_names, list_recent_namespace_names};
+pub use head_store::{
+    HeadContent, StoredHead, list_head_fingerprints, list_namespace_names, list_recent_namespace_names,
+};
 pub use idempotency::{IdempotencyArchive, IdempotencyRecord, InlineRecords, WriteIdentity};
 pub use import_receipts::{ImportReceipt, ImportReceipts, ReceiptArchive, RepeatableImport};
 pub use import_refusal::ImportRefusal;

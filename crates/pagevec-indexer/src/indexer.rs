@@ -15,6 +15,7 @@ use crate::config::IndexerConfig;
 use crate::jobs::JobServices;
 use crate::placement::fleet_monitor::FleetMonitor;
 use crate::scheduling::admission::AdmissionQueues;
+use crate::scheduling::flush_budget::FlushBudget;
 use crate::scheduling::flush_policy::FlushPolicy;
 use crate::scheduling::supervisor::Supervisor;
 use crate::scheduling::term::CatalogClient;
@@ -116,7 +117,12 @@ impl Indexer {
             config: config.clone(),
             cluster: cluster.clone(),
             segment_client: segment_client.clone(),
-            flush_policy: FlushPolicy { config: config.clone(), cluster: cluster.clone(), limits },
+            flush_policy: FlushPolicy {
+                config: config.clone(),
+                cluster: cluster.clone(),
+                limits,
+                budget: FlushBudget::new(config.get_flush_interval()),
+            },
             admission_queues: AdmissionQueues::new(member.memory_bytes),
             flush_select_budget: SelectBudget::new(member.memory_bytes).into(),
             background_select_budget: SelectBudget::new(member.memory_bytes).into(),
@@ -139,6 +145,7 @@ impl Indexer {
             services,
             placement_summaries: Default::default(),
             states: Default::default(),
+            scan_state: Default::default(),
         });
         cluster.register_method(&supervisor, async |supervisor, request: Wake| {
             supervisor.wake_namespace(request)
@@ -162,6 +169,9 @@ impl Indexer {
         if let Some(supervisor) = &self.supervisor {
             supervisor.cluster.spawn(supervisor.clone().watch_for_orphaned_namespaces());
             supervisor.cluster.spawn(supervisor.clone().watch_fleet());
+            supervisor.cluster.spawn(supervisor.clone().wake_due_namespaces());
+            supervisor.cluster.spawn(supervisor.clone().maintain_scan_cache());
+            supervisor.cluster.spawn(supervisor.clone().start_granted_flushes());
         }
     }
 }

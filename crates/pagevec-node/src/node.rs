@@ -60,7 +60,7 @@ impl Node {
 
     /// Hands the node's segments to the other nodes and leaves the cluster. It still serves requests.
     pub async fn drain(&self) {
-        self.serving.handover.drain().await;
+        self.serving.drain_node().await;
     }
 
     /// Ends all background work and connections. Without [`Self::drain`], the peers see a crash.

@@ -29,6 +29,7 @@ mod serving;
 pub mod state;
 mod upgrade;
 mod versions;
+mod warm_list;
 mod write;
 
 pub use artifacts::Artifacts;

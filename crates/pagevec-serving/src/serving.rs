@@ -22,6 +22,7 @@ use crate::segments::{
     report_memory_demand,
 };
 use crate::versions::{LogFetcher, Prepare, Refresh, VersionCache};
+use crate::warm_list::WarmListWriter;
 use crate::write::{
     CommitClient, CommitSender, Committer, CopyChecker, DeleteMatcher, IdempotencyStore, ImportReconciler,
     LogUploader, RepetitionResolver, TargetResolver,
@@ -41,6 +42,7 @@ pub struct Serving {
     pub metadata_service: MetadataService,
     pub retention_service: RetentionService,
     pub handover: Arc<Handover>,
+    warm_list_writer: Arc<WarmListWriter>,
     pub memory_pool: Arc<MemoryPool>,
     page_loader: Arc<PageLoader>,
 }
@@ -137,6 +139,8 @@ impl Serving {
             source: version_cache.clone(),
             config,
         });
+
+        let warm_list_writer = WarmListWriter::start_writer(&cluster, &store, &namespaces);
 
         let query_service = Arc::new(QueryService {
             cluster: cluster.clone(),
@@ -256,9 +260,16 @@ impl Serving {
             metadata_service,
             retention_service,
             handover,
+            warm_list_writer,
             memory_pool,
             page_loader,
         }
+    }
+
+    /// Records the namespaces to warm, hands the node's segments to the other nodes, and leaves the cluster.
+    pub async fn drain_node(&self) {
+        // The list comes first, because a leaving node is not elected to store it.
+        tokio::join!(biased; self.warm_list_writer.update_list(), self.handover.drain());
     }
 
     /// Returns the bytes of codes, graph layers, ids, columns and log that this node holds.

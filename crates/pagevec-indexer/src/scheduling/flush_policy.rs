@@ -1,7 +1,7 @@
 //! When the log is indexed. See `journal/sparse-writes.md`.
 //!
 //! A flush costs about 60 store requests whatever its size. So by default a small log waits until it has grown, a
-//! query node requests the flush, or the erasure deadline requires it.
+//! query node requests the flush, or the erasure deadline requires it. A medium one waits for the [`FlushBudget`].
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::config::IndexerConfig;
+use crate::scheduling::flush_budget::FlushBudget;
 
 /// The log is indexed at once when it reaches this fraction of the size at which writes are refused.
 const FLUSH_FRACTION: u64 = 6;
@@ -53,45 +54,92 @@ pub struct FlushPolicy {
     pub config: Arc<IndexerConfig>,
     pub cluster: Arc<Cluster>,
     pub limits: Limits,
+    pub budget: FlushBudget,
+}
+
+/// Returns the entry from which `log` is [`LogSize::Large`], and is flushed at once.
+pub fn find_large_log_entry<'a>(
+    limits: &Limits,
+    cluster: &Cluster,
+    log: &'a [LogEntry],
+) -> Option<&'a LogEntry> {
+    let byte_limit = limits.get_log_byte_limit(cluster);
+    let mut index_bytes = 0;
+    log.iter().zip(1..).find_map(|(entry, entry_count)| {
+        index_bytes += entry.estimate_index_bytes();
+        (index_bytes * FLUSH_FRACTION >= byte_limit || entry_count * 3 >= limits.max_log_entry_count)
+            .then_some(entry)
+    })
 }
 
 impl FlushPolicy {
-    /// Returns `None` if the log of `head` is empty.
-    pub fn plan_flush(&self, state: &FlushState, head: &Head, now_ms: u64) -> Option<FlushPlan> {
-        let (first, now, config) = (head.log.first()?, Instant::now(), &self.config);
+    /// Returns `None` if the log of `head`, which belongs to the namespace `name`, is empty.
+    pub fn plan_flush(
+        &self,
+        name: &Arc<str>,
+        state: &FlushState,
+        head: &Head,
+        now_ms: u64,
+    ) -> Option<FlushPlan> {
+        let Some(first) = head.log.first() else {
+            self.budget.cancel_flush(name);
+            return None;
+        };
+        let now = Instant::now();
         let mut first_entry = state.first_entry.lock();
         first_entry.take_if(|(id, _)| *id != first.id);
         let arrival_time = first_entry.get_or_insert((first.id, now)).1;
-        let start_time = arrival_time + config.get_flush_interval();
+        let start_time = arrival_time + self.config.get_flush_interval();
         let mut plan = FlushPlan { log_size: self.classify_log(&head.log), start_time, is_deferred: false };
-        if plan.log_size == LogSize::Large
-            || head.find_oldest_logged_version() <= Some(head.purge.requested_version)
-            || head.get_log_patch_bytes() * PATCH_FLUSH_FRACTION >= self.limits.max_log_patch_bytes
-            || list_committed_imports(head).any(|(_, commit)| commit.is_blocked_by_log(head))
-        {
+        if self.is_flush_urgent(head) {
             plan.start_time = now;
-        } else if config.flush_interval.is_none() {
+        } else if self.config.flush_interval.is_none() {
             // Both clocks count, so that neither a restart nor a fast committer clock postpones an erasure.
-            let max_delay = config.erasure_deadline / MAX_DEFERRAL_FRACTION;
+            let max_delay = self.get_max_deferral();
             let age = Duration::from_millis(now_ms.saturating_sub(first.time_ms));
             let limit = (arrival_time + max_delay).min(now + max_delay.saturating_sub(age));
             let is_requested = first.version <= state.requested_version.load(Ordering::SeqCst);
-            // The publication of an import can wait for a flush.
-            let has_import = list_committed_imports(head).next().is_some();
-            plan.is_deferred = plan.log_size == LogSize::Small
-                && !is_requested
-                && !has_import
-                && limit > start_time.max(now);
+            plan.is_deferred = self.may_defer_flush(head) && !is_requested && limit > start_time.max(now);
+            if plan.is_deferred
+                && plan.log_size == LogSize::Medium
+                && self.budget.try_acquire_flush(name, first.version, start_time.max(now))
+            {
+                state.requested_version.fetch_max(first.version, Ordering::SeqCst);
+                plan.is_deferred = false;
+            }
             plan.start_time = if plan.is_deferred { limit } else { limit.min(start_time) };
+        }
+        if !plan.is_deferred || plan.log_size == LogSize::Small {
+            self.budget.cancel_flush(name);
         }
         Some(plan)
     }
 
+    /// Returns the wall-clock time up to which the log of `head` may wait, unless a flush is requested or granted.
+    pub fn find_latest_flush_time(&self, head: &Head, now_ms: u64) -> Option<u64> {
+        let first = head.log.first().filter(|_| self.may_defer_flush(head))?;
+        Some(first.time_ms.min(now_ms) + self.get_max_deferral().as_millis() as u64)
+    }
+
+    fn get_max_deferral(&self) -> Duration {
+        self.config.erasure_deadline / MAX_DEFERRAL_FRACTION
+    }
+
+    fn is_flush_urgent(&self, head: &Head) -> bool {
+        self.classify_log(&head.log) == LogSize::Large
+            || head.find_oldest_logged_version() <= Some(head.purge.requested_version)
+            || head.get_log_patch_bytes() * PATCH_FLUSH_FRACTION >= self.limits.max_log_patch_bytes
+            || list_committed_imports(head).any(|(_, commit)| commit.is_blocked_by_log(head))
+    }
+
+    fn may_defer_flush(&self, head: &Head) -> bool {
+        // The publication of an import can wait for a flush.
+        let has_import = list_committed_imports(head).next().is_some();
+        self.config.flush_interval.is_none() && !has_import && !self.is_flush_urgent(head)
+    }
+
     pub fn classify_log(&self, log: &[LogEntry]) -> LogSize {
-        let index_bytes: u64 = log.iter().map(LogEntry::estimate_index_bytes).sum();
-        if index_bytes * FLUSH_FRACTION >= self.limits.get_log_byte_limit(&self.cluster)
-            || log.len() * 3 >= self.limits.max_log_entry_count
-        {
+        if find_large_log_entry(&self.limits, &self.cluster, log).is_some() {
             LogSize::Large
         } else if log.len() > self.config.max_small_log_entry_count
             || log.iter().any(|entry| entry.patch_bytes > 0)

@@ -1,6 +1,7 @@
 //! Decides which indexer leads a namespace, and which jobs it starts.
 
 pub mod admission;
+pub mod flush_budget;
 pub mod flush_policy;
 pub mod indexer_monitor;
 pub mod key_conversion;

@@ -153,7 +153,12 @@ impl Scheduler {
         {
             self.flush_state.requested_version.fetch_max(head.version, Ordering::SeqCst);
         }
-        let flush = self.services.flush_policy.plan_flush(&self.flush_state, &head, now_ms);
+        let flush = self.services.flush_policy.plan_flush(
+            &self.term.namespace.name,
+            &self.flush_state,
+            &head,
+            now_ms,
+        );
         let is_flush_pending = flush.is_some_and(|plan| !plan.is_deferred);
         let mut wake_times = Vec::from_iter(backoff_end);
         for (kind_index, kind) in self.job_kinds.iter_mut().enumerate() {

@@ -1,8 +1,11 @@
 //! Getting a maintenance leader to every namespace that has work, without polling idle ones.
 //!
-//! The committer notifies an indexer after its swaps. Indexers read the heads when they start and when a
+//! The committer notifies an indexer after its swaps. Indexers scan the heads when they start and when a
 //! node disappears, since that node may have had a pending notification or led a namespace. An election only
 //! chooses who tries: registering the job revokes any other leader.
+
+mod head_scan;
+mod scan_cache;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -10,24 +13,25 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::select;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_catalog::{
     ArtifactId, PlacementSummary, find_proven_version, get_epoch, list_artifacts, list_names_with_artifacts,
     list_namespace_names, read_creation_marker, read_manifest,
 };
 use pagevec_cluster::{Cluster, Member, Role};
-use pagevec_error::{Error, ErrorCode, Result, catch_panic};
-use pagevec_serving::state::{Head, HeadPair, Manifest, list_committed_imports};
+use pagevec_error::{ErrorCode, Result, catch_panic};
+use pagevec_serving::state::{Head, Manifest, list_committed_imports};
 use pagevec_serving::{
-    Control, LATE_SWAP_DELAY, Namespace, NamespaceRegistry, RepairMirror, WAKE_TIMEOUT, Wake,
+    Control, LATE_SWAP_DELAY, LoadedVersion, Namespace, NamespaceRegistry, RepairMirror, WAKE_TIMEOUT, Wake,
     check_namespace_name, find_job_holder,
 };
-use pagevec_storage::{Environment, Priority, StoreError};
+use pagevec_storage::{Environment, Priority};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::head_scan::ScanState;
 use crate::collection::garbage_collector::{TermCause, find_listing_time};
 use crate::collection::mirror::{MirrorRepair, is_mirror_adoption_due};
 use crate::collection::purge::is_proof_due;
@@ -50,7 +54,6 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// Bounds the error that a jump of the wall clock causes in a sleep.
 const MAX_SLEEP: Duration = Duration::from_secs(600);
-const SCAN_CONCURRENCY: usize = 32;
 
 /// The per-namespace state of a [`Supervisor`]. It outlives the [`Namespace`], which may be closed between terms.
 #[derive(Default)]
@@ -98,11 +101,13 @@ pub struct Supervisor {
     pub states: Mutex<BTreeMap<Arc<str>, Arc<SupervisorState>>>,
     /// From the last head that this node has read of each namespace with an index.
     pub placement_summaries: Mutex<BTreeMap<String, Option<PlacementSummary>>>,
+    pub scan_state: ScanState,
 }
 
 impl Supervisor {
     pub fn wake_namespace(self: &Arc<Self>, request: Wake) -> Result<()> {
         check_namespace_name(&request.namespace)?;
+        self.scan_state.record_wake(&request.namespace);
         let mut states = self.states.lock();
         let state = states.entry(request.namespace.clone()).or_default();
         state.flush.requested_version.fetch_max(request.flush_version, Ordering::SeqCst);
@@ -122,6 +127,13 @@ impl Supervisor {
         }
         self.states.lock().entry(namespace.clone()).or_default().mirror_repair.add_request(damaged_parts);
         self.wake_namespace(Wake { namespace, flush_version: 0 })
+    }
+
+    /// Has each queued log flushed when the budget allows it.
+    pub(crate) async fn start_granted_flushes(self: Arc<Self>) {
+        loop {
+            self.wake_namespace(self.services.flush_policy.budget.wait_for_grant().await).ok();
+        }
     }
 
     /// Ends the supervision of `name` and returns true, unless it has been woken meanwhile.
@@ -226,8 +238,6 @@ impl Supervisor {
                 state.is_head_verified.store(true, Ordering::SeqCst);
                 return Ok(NextWork::NOW);
             }
-            let stored_ms =
-                log_only_until_ms.or(head.maintenance_due_ms).filter(|&time_ms| time_ms != u64::MAX);
             self.record_placement_summary(&namespace.name, &head);
             let fleet = self.services.run_builder.fleet_monitor.observe_fleet();
             let due_ms = match head
@@ -238,10 +248,13 @@ impl Supervisor {
                 || (head.version == 0 && self.has_failed_first_write(&namespace.name).await?)
             {
                 true => Some(0),
-                false => self.find_maintenance_time(namespace, state, &head, stored_ms).await?,
+                false => {
+                    let loaded = self.catalog.version_cache.get_loaded_version(namespace);
+                    self.find_maintenance_time(&namespace.name, loaded, state, &head).await?
+                }
             };
             let now_ms = self.environment.get_unix_time_ms();
-            let flush = self.services.flush_policy.plan_flush(&state.flush, &head, now_ms);
+            let flush = self.services.flush_policy.plan_flush(&namespace.name, &state.flush, &head, now_ms);
             let flush_time =
                 log_only_until_ms.map(|_| flush.map_or_else(Instant::now, |plan| plan.start_time));
             let next_work = NextWork { due_ms, flush_time };
@@ -331,31 +344,33 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Returns the wall-clock time from which `head` has work. `stored_ms` follows from the erasure deadline
+    /// Returns the wall-clock time from which `head` has work. The stored time follows from the erasure deadline
     /// of the last leader, and this node's may be shorter.
     async fn find_maintenance_time(
         &self,
-        namespace: &Namespace,
+        name: &str,
+        loaded: Option<Arc<LoadedVersion>>,
         state: &SupervisorState,
         head: &Head,
-        stored_ms: Option<u64>,
     ) -> Result<Option<u64>> {
         // A settled head of an earlier format has no valid proof of its purges.
         if is_proof_due(head) {
             return Ok(Some(0));
         }
+        let stored_ms =
+            head.log_only_until_ms.or(head.maintenance_due_ms).filter(|&time_ms| time_ms != u64::MAX);
         if stored_ms.is_none_or(|due_ms| due_ms <= self.environment.get_unix_time_ms()) {
             return Ok(stored_ms);
         }
-        let policy = CompactionPolicy::new(&self.services.config, &namespace.name);
+        let policy = CompactionPolicy::new(&self.services.config, name);
         let (manifest_id, mut first_erasure_ms) = *state.first_erasure.lock();
         if manifest_id != head.get_manifest_id() {
             let find_erasure_time = |manifest: &Manifest| policy.find_manifest_erasure_time(manifest);
-            first_erasure_ms = match self.catalog.version_cache.get_loaded_version(namespace) {
+            first_erasure_ms = match loaded {
                 Some(loaded) if loaded.index.manifest_id == head.get_manifest_id() => {
                     find_erasure_time(&loaded.index.manifest)
                 }
-                _ => find_erasure_time(&read_manifest(&self.catalog.store, &namespace.name, head).await?),
+                _ => find_erasure_time(&read_manifest(&self.catalog.store, name, head).await?),
             };
             *state.first_erasure.lock() = (head.get_manifest_id(), first_erasure_ms);
         }
@@ -456,30 +471,5 @@ impl Supervisor {
             tracing::warn!(%error, "cannot scan the namespaces for work");
             sleep(self.environment.add_jitter(RETRY_DELAY)).await;
         }
-    }
-
-    async fn scan_heads(self: &Arc<Self>) -> Result<()> {
-        let mut names = list_namespace_names(&self.catalog.store).await?;
-        // The election skips a node that is still joining, so two indexers look at each name.
-        names.retain(|name| {
-            self.cluster.rank(name, Role::Indexer).iter().take(2).any(|member| self.cluster.is_local(member))
-        });
-        let check_head = |name: String| async move {
-            let result = HeadPair::read(&self.catalog.store, &name, Priority::Background).await;
-            match result.inspect(|pair| self.record_placement_summary(&name, pair.get_newest_head())) {
-                Ok(pair)
-                    if pair.stored.head.maintenance_due_ms.is_none()
-                        && !pair.is_copy_ahead()
-                        && !is_mirror_adoption_due(&self.catalog.store, &pair.stored.head)
-                        && !is_proof_due(&pair.stored.head) => {}
-                // The supervisor retries an unreadable head, which must not keep the scan from the other namespaces.
-                Ok(_) | Err(StoreError::Corrupt { .. } | StoreError::UnsupportedFormat { .. }) => {
-                    self.wake_namespace(Wake { namespace: name.into(), flush_version: 0 })?;
-                }
-                Err(error) => return Err(error.into()),
-            }
-            Ok::<_, Error>(())
-        };
-        stream::iter(names).map(Ok).try_for_each_concurrent(SCAN_CONCURRENCY, check_head).await
     }
 }

@@ -22,6 +22,7 @@ use crate::request::{BatchOutcome, ReadRequest};
 use crate::scope::Scope;
 use crate::state::check_readable_namespace;
 use crate::versions::LoadedVersion;
+use crate::warm_list::record_query;
 
 /// Selects the version that a query reads.
 #[derive(Clone, Copy)]
@@ -63,6 +64,7 @@ impl QueryService {
             batch,
             quota,
         };
+        record_query(&execution.namespace);
         let read = self.run_retained_read(|| execution.run_attempt(), || execution.is_version_retained());
         let read = pin!(read);
         account.run_query(pin!(permit.run_query(read))).await

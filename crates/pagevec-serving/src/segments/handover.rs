@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use pagevec_catalog::list_recent_namespace_names;
 use pagevec_cluster::{Cluster, Member, MemberState, NodeId, Role, Rpc};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::Store;
@@ -18,10 +17,10 @@ use super::config::SegmentsConfig;
 use super::locator::SegmentLocator;
 use super::run_set::RunSet;
 use super::source::RunSetSource;
+use crate::warm_list::list_namespaces_to_warm;
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-const RECENT_NAMESPACE_COUNT: usize = 8;
 const NAMESPACE_CONCURRENCY: usize = 32;
 
 /// Asks for the active namespaces in which a node is to own segments.
@@ -131,9 +130,8 @@ impl Handover {
         let mut names: BTreeSet<_> = replies.into_iter().flatten().collect();
         let is_served = !names.is_empty();
         if !is_served {
-            // After a restart of the whole cluster, nobody knows which namespaces were in use.
-            let recent_names = list_recent_namespace_names(&self.store, RECENT_NAMESPACE_COUNT).await?;
-            names.extend(recent_names.into_iter().map(Arc::from));
+            // After a restart of the whole cluster, no node knows which namespaces were in use.
+            names.extend(list_namespaces_to_warm(&self.store).await?.into_iter().map(Arc::from));
         }
         if names.is_empty() {
             return Ok(());

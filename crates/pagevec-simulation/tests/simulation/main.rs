@@ -17,6 +17,7 @@ mod import_receipts;
 mod job_costs;
 mod log_uploads;
 mod lost_inputs;
+mod many_namespaces;
 mod mirror;
 mod network_faults;
 mod orphans;

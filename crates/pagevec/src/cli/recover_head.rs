@@ -1,11 +1,16 @@
 //! `pagevec recover-head`: replaces a lost head directly in the bucket.
 
+use std::time::Duration;
+
 use anyhow::Context;
 use pagevec_node::{check_namespace_name, recover_head};
 use pagevec_storage::{Environment, Store};
 
 use super::ConnectionArguments;
 use crate::output::print_line;
+
+/// A node retries a congested store without a limit, but an operator waits for this command.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, clap::Args)]
 pub struct RecoverHeadArguments {
@@ -25,7 +30,15 @@ pub struct RecoverHeadArguments {
 pub async fn run_recover_head(arguments: RecoverHeadArguments) -> anyhow::Result<()> {
     let RecoverHeadArguments { namespace, accept_data_loss, store, connection } = arguments;
     check_namespace_name(&namespace)?;
-    let store = Store::connect(&connection.create_store_config(&store)?, Environment::system(1)).await?;
+    let store_config = connection.create_store_config(&store)?;
+    let store = tokio::time::timeout(
+        CONNECTION_TIMEOUT,
+        Store::connect(&store_config, Environment::system(1)),
+    )
+    .await
+    .with_context(|| {
+        format!("requests to the store {store} have timed out or been throttled for {CONNECTION_TIMEOUT:?}")
+    })??;
     let recovery = (recover_head(&store, &namespace, accept_data_loss).await)
         .with_context(|| format!("cannot recover the head of namespace {namespace:?}"))?;
     for pin in &recovery.released_pins {

@@ -42,6 +42,10 @@ async fn status_and_metrics_follow_the_state_of_the_cluster() {
     }
     assert_eq!(fetch_gauge(api, "pagevec_log_fill_ratio").await, Some(40.0 / 768.0));
     assert_eq!(fetch_gauge(api, "pagevec_recall").await, None);
+    assert_eq!(fetch_gauge(api, "pagevec_backlog_age_seconds").await, Some(0.0));
+    for id in 40..256 {
+        api.upsert_row("docs", id % 40).await.expect_success();
+    }
     wait_for_gauge("pagevec_backlog_age_seconds", |seconds| seconds > 0.0).await;
     let report = wait_for_warning(api, Some("there is no indexer")).await;
     assert!(report["nodes"][0]["process"]["resident_bytes"].as_u64() > Some(1 << 20), "{report}");
