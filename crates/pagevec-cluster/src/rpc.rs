@@ -18,7 +18,7 @@ use crate::encoding::{decode_message, encode_message};
 use pagevec_error::{Error, ErrorCode};
 
 /// The protocol versions of this build. Version 1 had no TLS.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 8..=8;
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 9..=9;
 /// The first byte of a reply.
 const SUCCESS_TAG: u8 = 0;
 const ERROR_TAG: u8 = 1;
