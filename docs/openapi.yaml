@@ -742,6 +742,7 @@ components:
             properties:
               type: {type: string}
               filterable: {type: boolean}
+              partition_key: {type: boolean, description: "Also stores the rows by this attribute. false changes nothing"}
               ann: {const: true}
               full_text_search: {oneOf: [type: boolean, $ref: "#/components/schemas/FullTextSearch"]}
               glob: {type: boolean}
@@ -1037,6 +1038,7 @@ components:
             status: {enum: [up-to-date, updating]}
             unindexed_bytes: {type: integer}
             unindexed_rows: {type: integer}
+            unconverted_rows: {type: integer, description: "Only with a partition key: the rows that its layout lacks so far"}
         index_version: {type: integer}
         run_count: {type: integer}
         code_bits: {type: [number, "null"], description: Mean bits per dimension of the codes in memory}

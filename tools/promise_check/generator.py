@@ -57,11 +57,17 @@ def generate_search(source: random.Random) -> Json:
 
 
 class Generator:
-    def __init__(self, metric: str, has_text_ids: bool) -> None:
+    def __init__(self, metric: str, has_text_ids: bool, declares_partition_key: bool = False) -> None:
         self.metric = metric
         self.has_text_ids = has_text_ids
+        self.declares_partition_key = declares_partition_key
         self.serials = itertools.count()
         self.marker_ids = itertools.count(FIRST_MARKER_ID)
+
+    def create_schema(self) -> Json:
+        if self.declares_partition_key:
+            return SCHEMA | {"matter": {"type": "string", "partition_key": True}}
+        return SCHEMA
 
     def format_id(self, number: int) -> int | str:
         return format_text_id(number) if self.has_text_ids else number
@@ -85,7 +91,7 @@ class Generator:
     def generate_write(self, source: random.Random, numbers: list[int]) -> Json:
         """The last row is a marker: its id is new, and only a namespace deletion or a restore removes it."""
         rows = [self.generate_row(source, number) for number in [*numbers, next(self.marker_ids)]]
-        return {"upsert_rows": rows, "distance_metric": self.metric, "schema": SCHEMA}
+        return {"upsert_rows": rows, "distance_metric": self.metric, "schema": self.create_schema()}
 
     def generate_patch(self, source: random.Random) -> Json:
         """The new `serial` identifies the patch in a response."""

@@ -42,7 +42,9 @@ class Scenario:
         ]
         self.lifecycle = self.create_workload("lifecycle", Generator("cosine_distance", has_text_ids=False))
         # No import makes its patches wait.
-        self.patches = self.create_workload("patches", Generator("cosine_distance", has_text_ids=True))
+        self.patches = self.create_workload(
+            "patches", Generator("cosine_distance", has_text_ids=True, declares_partition_key=True)
+        )
         self.filters = self.create_workload("filters", Generator("cosine_distance", has_text_ids=False))
         self.twins = [
             self.create_workload(f"twin-{index}", Generator("cosine_distance", has_text_ids=False))
@@ -78,6 +80,9 @@ class Scenario:
                 self.report.add_violation("progress", str(error))
 
     def run_clients(self, duration_seconds: float) -> None:
+        # These namespaces have rows, so they are converted under the faults.
+        for workload in [self.workloads[1], self.restores]:
+            workload.generator.declares_partition_key = True
         steps: list[Step] = [self.lifecycle.run_lifecycle, self.lifecycle.run_full_scan]
         steps += [partial(self.lifecycle.run_eventual_query, is_full_scan=True)]
         for workload in self.workloads:

@@ -10,7 +10,6 @@ from .generator import (
     CONTENDED_ID_COUNT,
     IMPORTER,
     MATTERS,
-    SCHEMA,
     TAGS,
     Generator,
     generate_text_filter,
@@ -163,7 +162,7 @@ class Workload:
         client = self.client
         body = {
             "distance_metric": self.generator.metric,
-            "schema": SCHEMA,
+            "schema": self.generator.create_schema(),
             "resume_key": str(source.random()),
         }
         import_id = client.call_until_success("job", "POST", "v1/imports", body).response["import_id"]

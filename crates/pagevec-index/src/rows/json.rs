@@ -134,6 +134,7 @@ impl SchemaUpdate {
 
     fn parse_entry(&mut self, name: &str, entry: &Json) -> Result<(), InvalidInput> {
         let mut filterable = true;
+        let mut is_partition_key = false;
         let mut text = TextOptions::default();
         let is_attribute = name != ID_FIELD && name != VECTOR_FIELD;
         for (option, value) in entry.as_object().into_iter().flatten() {
@@ -146,6 +147,7 @@ impl SchemaUpdate {
                     text.full_text_search =
                         TextOptions::parse_analyzer(value).map_err(|error| error.with_context(option))?;
                 }
+                ("partition_key", &Json::Bool(enabled)) if is_attribute => is_partition_key = enabled,
                 ("glob", Json::Bool(true)) if is_attribute => text.glob = true,
                 ("regex", Json::Bool(true)) if is_attribute => text.regex = true,
                 _ => {
@@ -163,11 +165,12 @@ impl SchemaUpdate {
             ID_FIELD => self.id_type = Some(type_name.parse()?),
             VECTOR_FIELD => self.dimension = Some(parse_vector_type(type_name)?),
             _ => {
-                text.has_default_filterable = !text.is_empty() && entry["filterable"].is_null();
+                text.has_default_filterable =
+                    !text.is_empty() && !is_partition_key && entry["filterable"].is_null();
                 let attribute = AttributeSchema {
                     attribute_type: type_name.parse()?,
                     filterable,
-                    is_partition_key: false,
+                    is_partition_key,
                     text,
                 };
                 self.attributes.insert(name.to_owned(), attribute);
@@ -189,6 +192,9 @@ impl SchemaUpdate {
             let mut entry = json!({"type": attribute.attribute_type.to_string()});
             if !attribute.text.has_default_filterable {
                 entry["filterable"] = attribute.filterable.into();
+            }
+            if attribute.is_partition_key {
+                entry["partition_key"] = true.into();
             }
             attribute.text.write_json(&mut entry);
             fields.insert(name.clone(), entry);

@@ -16,6 +16,7 @@ mod log_uploads;
 mod mirror;
 mod open_jobs;
 mod overlays;
+mod partition_key;
 mod rows;
 mod text_indexes;
 mod upgrades;

@@ -14,9 +14,9 @@ pub struct Fixture {
     pub metric: Metric,
     pub code_bits: u8,
     pub max_run_row_count: u64,
-    id_type: IdType,
-    dimension: usize,
-    row_count: u64,
+    pub id_type: IdType,
+    pub dimension: usize,
+    pub row_count: u64,
 }
 
 /// The first has one run that is large enough for several segments and for copies. The others have a divided region.

@@ -94,6 +94,7 @@ impl TypeOptions {
         for (name, &declared) in untyped {
             if let Some(attribute) = stored.attributes.get_mut(name) {
                 attribute.filterable &= declared.filterable;
+                attribute.is_partition_key |= declared.is_partition_key;
                 if !declared.text.is_empty() {
                     attribute.text = declared.text;
                 }

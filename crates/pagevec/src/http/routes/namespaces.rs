@@ -98,12 +98,15 @@ pub async fn get_metadata(
 ) -> Result<Json<JsonValue>, ApiError> {
     let description = describe_and_request_flush(&state, &scope).await?;
     let NamespaceDescription { unindexed_bytes, unindexed_row_count, .. } = description;
-    let index = match unindexed_bytes {
+    let mut index = match unindexed_bytes {
         0 => json!({"status": "up-to-date"}),
         _ => {
             json!({"status": "updating", "unindexed_bytes": unindexed_bytes, "unindexed_rows": unindexed_row_count})
         }
     };
+    if description.schema.get_partition_key().is_some() {
+        index["unconverted_rows"] = description.unconverted_row_count.into();
+    }
     Ok(Json(json!({
         "approx_logical_bytes": description.approximate_logical_bytes,
         "approx_row_count": description.approximate_row_count,
