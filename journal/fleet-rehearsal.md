@@ -8,7 +8,7 @@
    of the store and a full query node fit on one host? Six hosts of eight cores with 32 million rows each answer that.
 3. What do filters on matters and dates, and 7,000 written rows/s, cost at these sizes?
 
-The machines for these questions were released before any result was read, so all three are open.
+The machines for these questions were released before any result was read, and the first is still open. [four-billion-rows.md](four-billion-rows.md) answers the others.
 
 ## An import on four machines
 

@@ -1,0 +1,56 @@
+# Four billion rows
+
+## The questions
+
+Does the archive's size meet its targets, through publications and lost nodes? What do filters, short queries and a bulk load cost there? Does one partitioning pass with
+eight million sections work? No single machine holds the rows. [docs/scale.md](../docs/scale.md) has the results; this file has the sizing, the causes and the mistakes.
+
+## Sizing
+
+The test store needs 0.68 GB per million rows, and a host has 25.6 GB of disk whatever its cores. So the disk fixes the number of hosts, and the 2.56 TB of memory fix their size.
+
+| Option | Why not |
+|---|---|
+| 40 query hosts beside the store's | 320 more cores that are idle during the import, for 1.28 TB |
+| Two copies of the store | 132 more hosts. With one copy, any lost host ends the run; none was lost |
+| 124 hosts | Objects of up to 230 MB are placed by hash. A pilot with 30 million rows predicted a standard deviation of 1.1 GB per host, so the fullest would have overflowed |
+| **132 hosts of 6 cores, each with store, indexer and query node** | Chosen. The fullest had 562 MiB left, against a mean of 4,500 |
+
+The pilot also showed that an indexer returns its memory after a build, from 12 GB to 0.9, so the query node beside it can load.
+
+## The import
+
+| Phase | Minutes | Busy cores | Cause of the idle ones |
+|---|---|---|---|
+| Upload as JSON, and ground truth | 12 | 98% for six minutes, then down to 3% | Each host uploads a fixed share, and the slowest needed nearly twice the usual time |
+| Training and partitioning, one pass for two levels | 5 | 50 to 80% | |
+| Builds | 24 | 78% | Two steps per indexer |
+| The last builds | 4 | 3% | Not examined. Probably leaves that needed a second pass |
+| Loading | 9 | 16%, then 4% | Half of the nodes loaded 16 GB each while most others loaded nothing, and then those followed. Each read about 100 MB/s. The cause is unknown |
+| Recall check | 1.5 | 5% | Later checks took 1 to 3 s |
+
+That is 187 core-hours of machine time per billion rows, against a goal of 100 and a prediction of 127. The hosts were busy for 101 of them: the indexers for 60, and the store for 17.
+**The wrong guess was that only CPU time counts.** In a third of the minutes, under a quarter of the cores worked. Parts from a shared queue, and loading on all nodes at once, would save about 10 minutes.
+
+## Queries
+
+| Stage of the steady run, ms | Mean | p99 | Mean of the slowest 1% |
+|---|---|---|---|
+| Coordinator's search | 17 | 72 | 91 |
+| Subqueries | 22 | 82 | 76 |
+| Store reads | 82 | 156 | 151 |
+
+- The projection of 8.2 to 8.4 reads held, at 8.1. Codes grew from 230,000 at a billion rows to 368,000, and tasks from 53 to 90.
+- CPU time is 44 ms, against a target of 14. With 132 nodes a query makes 15 calls instead of 6. The coordinator's own stage takes 17 ms. No profile was taken.
+- A filter of 0.1% took 1,742 ms at a billion rows before [routing by matching rows](filter-matches.md), and takes 145 now. The target is 60. It still scans 2.4 million codes.
+- The list of 80 matters scans only a third more codes than no filter, but adds 125 ms. So evaluating `In` on each segment probably dominates.
+- At 0.0001% the search visits 1,100 to 1,900 segments for about 4,000 matching rows, and the coordinator alone takes 55 ms.
+- Short queries visit ten times the segments, for a recall of 0.995 where 0.97 is the aim. The coordinator takes 107 ms.
+- After the zone's loss the reads were the slow stage: 558 ms in the slowest 1%, while the survivors loaded the missing replicas.
+
+## What was not measured
+
+- **The highest rate.** The run at 5,000 queries/s overlapped the lookup of all written ids, which was a mistake of the test. The store throttled the prefix of a run, the nodes lowered their limits
+  to one query, and 32% of the searches failed, most of them on that limit. So one hot prefix can refuse searches that do not read it.
+- **A cold start.** The machines were released after a minute of it, with no node ready. Two restarted nodes had not been ready after 75 s either.
+- The ids written during the zone's loss were checked only within that run.
