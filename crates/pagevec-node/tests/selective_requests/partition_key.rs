@@ -7,7 +7,7 @@ use pagevec_index::{
     AttributeSchema, Attributes, Filter, Operator, Patch, RowBatch, RowId, ScalarType, SearchRequest, Value,
     WriteRequest,
 };
-use pagevec_node::{ErrorCode, LookupRequest};
+use pagevec_node::{ErrorCode, LookupRequest, NodeConfig};
 use tokio::time::sleep;
 
 use super::{Deployment, LOAD_DURATION, ROW_COUNT, SCOPE, create_vector};
@@ -46,12 +46,14 @@ fn create_upsert(indexes: impl Iterator<Item = u64>) -> WriteRequest {
     write
 }
 
+fn configure_node(config: &mut NodeConfig) {
+    config.indexer.max_run_row_count = 500;
+    config.segments.max_unindexed_task_count = 16;
+    config.segments.max_inline_bytes = 0;
+}
+
 async fn start_deployment() -> Deployment {
-    let deployment = Deployment::start_empty(RowId::from, |config| {
-        config.indexer.max_run_row_count = 500;
-        config.segments.max_unindexed_task_count = 16;
-    })
-    .await;
+    let deployment = Deployment::start_empty(RowId::from, configure_node).await;
     deployment.write_and_index(create_upsert(0..ROW_COUNT)).await;
     deployment
 }
@@ -225,4 +227,21 @@ async fn the_first_flush_of_a_delete_visits_one_segment_in_each_layout() {
         deployment.count_rows(Some(select_key(0))).await,
         (0..ROW_COUNT).filter(|&index| get_key_index(index) == 0).count() as u64 - 1
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_does_not_wait_for_a_key_index_without_memory() {
+    let deployment = Deployment::start_empty(RowId::from, |config| {
+        configure_node(config);
+        config.segments.memory_bytes = 64 << 10;
+    })
+    .await;
+    deployment.write_and_index(create_upsert(0..ROW_COUNT)).await;
+    let initial_count = deployment.get_counter("pagevec_key_lookups_total");
+    let write = WriteRequest { deletes: vec![RowId::from(ROW_COUNT / 2)], ..WriteRequest::default() };
+    deployment.write_and_index(write).await;
+    let lookup_count = deployment.get_counter("pagevec_key_lookups_total") - initial_count;
+    assert!((1..=6).contains(&lookup_count), "{lookup_count} lookups");
+    assert!(deployment.get_counter("pagevec_key_index_loads_refused_total") > 0);
+    assert_eq!(deployment.count_rows(None).await, ROW_COUNT - 1);
 }

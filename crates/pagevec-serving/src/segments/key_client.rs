@@ -38,6 +38,8 @@ pub struct KeyCandidates {
     is_uncovered: Vec<bool>,
     /// For each required value, whether it has a match.
     has_match: Vec<bool>,
+    /// Whether any shard cannot load its uncovered runs at present.
+    is_stalled: bool,
 }
 
 impl KeyCandidates {
@@ -87,7 +89,7 @@ impl KeyClient {
             Some(filter) if has_many_tasks => self.find_candidates(run_set, filter).await,
             _ => None,
         };
-        let Some(KeyCandidates { mut probes, is_uncovered, has_match }) = candidates else {
+        let Some(KeyCandidates { mut probes, is_uncovered, has_match, .. }) = candidates else {
             return run_indexes.flat_map(list_tasks).collect();
         };
         probes.retain(|&SegmentAddress { run_index, segment_index }, _| {
@@ -108,19 +110,22 @@ impl KeyClient {
     /// Like [`Self::find_candidates`], but waits until the key index covers the runs of `selection` that are not resident.
     /// Otherwise a flush would load all of their segments to find a few ids.
     async fn wait_for_candidates(&self, selection: &RunSelection, filter: &Filter) -> Option<KeyCandidates> {
-        let mut min_uncovered_count = usize::MAX;
+        let mut min_cold_bytes = u64::MAX;
         let mut progress_time = Instant::now();
         loop {
             let candidates = self.find_candidates(selection.get_run_set(), filter).await?;
             let runs = selection.get_run_indexes().iter().zip(selection.list_runs());
-            let uncovered_count = runs
-                .filter(|&(&run_index, run)| candidates.is_uncovered[run_index] && !run.is_resident())
-                .count();
-            if uncovered_count < min_uncovered_count {
-                min_uncovered_count = uncovered_count;
+            let cold_runs =
+                runs.filter(|&(&run_index, run)| candidates.is_uncovered[run_index] && !run.is_resident());
+            let cold_bytes: u64 = cold_runs.map(|(_, run)| run.info.memory_bytes).sum();
+            if cold_bytes < min_cold_bytes {
+                min_cold_bytes = cold_bytes;
                 progress_time = Instant::now();
             }
-            if uncovered_count == 0 || progress_time.elapsed() >= COVERAGE_TIMEOUT {
+            if cold_bytes <= self.config.max_inline_bytes
+                || candidates.is_stalled
+                || progress_time.elapsed() >= COVERAGE_TIMEOUT
+            {
                 return Some(candidates);
             }
             sleep(COVERAGE_POLL_INTERVAL).await;
@@ -174,9 +179,12 @@ impl KeyClient {
         let replies = join_all(lookups).await;
 
         let (is_uncovered, has_match) = (vec![false; runs.len()], vec![false; hashes.len()]);
-        let mut candidates = KeyCandidates { probes, is_uncovered, has_match };
+        let mut candidates = KeyCandidates { probes, is_uncovered, has_match, is_stalled: false };
         for (reply, key_indexes) in replies.into_iter().zip(key_indexes_by_shard.values()) {
-            let KeyLookupReply::Found { matches, uncovered_run_indexes } = reply? else { return None };
+            let KeyLookupReply::Found { matches, uncovered_run_indexes, is_stalled } = reply? else {
+                return None;
+            };
+            candidates.is_stalled |= is_stalled;
             uncovered_run_indexes
                 .iter()
                 .for_each(|&run_index| candidates.is_uncovered[run_index as usize] = true);

@@ -4,6 +4,7 @@
 //! segments, so the state of this cache changes the cost of a request and never its result.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -53,7 +54,12 @@ pub struct KeyLookup {
 
 #[derive(Serialize, Deserialize)]
 pub enum KeyLookupReply {
-    Found { matches: Vec<KeyMatch>, uncovered_run_indexes: Vec<u32> },
+    Found {
+        matches: Vec<KeyMatch>,
+        uncovered_run_indexes: Vec<u32>,
+        /// Whether the last load of uncovered runs has failed or found no memory.
+        is_stalled: bool,
+    },
     UnknownRunList,
     TooManyMatches,
 }
@@ -69,6 +75,7 @@ struct OpenShard {
     /// The size of `tables` after the running load, with its reservation.
     memory: Mutex<(u64, Option<Reservation>)>,
     used: Notify,
+    is_stalled: AtomicBool,
 }
 
 pub struct KeyServer {
@@ -117,11 +124,14 @@ impl KeyServer {
             return Ok(KeyLookupReply::UnknownRunList);
         };
         shard.used.notify_one();
+        let is_stalled = shard.is_stalled.load(Ordering::Relaxed);
         let is_short = request.hashes.len() <= MAX_INLINE_HASH_COUNT;
         let create_reply = move || match view.find_matches(&request.hashes, request.max_match_count) {
-            Some(matches) => {
-                KeyLookupReply::Found { matches, uncovered_run_indexes: view.uncovered_run_indexes.clone() }
-            }
+            Some(matches) => KeyLookupReply::Found {
+                matches,
+                uncovered_run_indexes: view.uncovered_run_indexes.clone(),
+                is_stalled,
+            },
             None => KeyLookupReply::TooManyMatches,
         };
         Ok(if is_short {
@@ -135,6 +145,7 @@ impl KeyServer {
         while timeout(IDLE_TIMEOUT, shard.used.notified()).await.is_ok() {
             if let Err(error) = self.load_tables(&name, &shard).await {
                 tracing::warn!(namespace = &*name.namespace, %error, "cannot load a key index page");
+                shard.is_stalled.store(true, Ordering::Relaxed);
                 sleep(RETRY_DELAY).await;
             }
             sleep(LOAD_INTERVAL).await;
@@ -175,7 +186,9 @@ impl KeyServer {
         let same_budget =
             shards.iter().filter(|(other, _)| (other.field == ID_FIELD) == (name.field == ID_FIELD));
         let used_bytes: u64 = same_budget.map(|(_, other)| other.memory.lock().0).sum();
-        if added_bytes > self.max_bytes.saturating_sub(used_bytes) {
+        let is_refused = added_bytes > self.max_bytes.saturating_sub(used_bytes);
+        shard.is_stalled.store(is_refused, Ordering::Relaxed);
+        if is_refused {
             metrics::counter!("pagevec_key_index_loads_refused_total").increment(1);
             return None;
         }

@@ -1,5 +1,5 @@
 //! The runs of a manifest that one operation reads. A namespace with a partition key has each row in two layouts, so an
-//! operation must choose between one of them and both. See `journal/partition-key.md`.
+//! operation must choose between one of them and both. See `journal/partitioned-reads.md`.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -30,12 +30,7 @@ impl RunSet {
         self.select_runs(|run| Layout::Global.contains_region(&run.region))
     }
 
-    /// Selects the runs of [`Layout::Partitioned`], which have each live row once if that layout is complete.
-    pub(crate) fn select_partitioned_runs(self: &Arc<Self>) -> RunSelection {
-        self.select_runs(|run| Layout::Partitioned.contains_region(&run.region))
-    }
-
-    /// Selects those of them that can hold a key with one of `key_hashes`.
+    /// Selects the runs of [`Layout::Partitioned`] that can hold a key with one of `key_hashes`.
     pub fn select_key_runs(self: &Arc<Self>, key_hashes: BTreeSet<u64>) -> RunSelection {
         let selection = self.select_runs(|run| {
             Layout::Partitioned.contains_region(&run.region)

@@ -1,5 +1,5 @@
 //! Chooses the layout that a request reads. The choice depends only on the request and the version. See
-//! `journal/partition-key.md`.
+//! `journal/partitioned-reads.md`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,23 +25,11 @@ impl LoadedVersion {
         }
     }
 
-    /// Like [`Self::select_runs`], but always of the partitioned layout. Returns `None` unless that is complete.
-    pub fn select_partitioned_runs(&self, filter: Option<&Filter>) -> Option<RunSelection> {
-        self.get_usable_partition_key()?;
-        Some(match self.find_key_hashes(filter) {
-            Some(hashes) => self.index.run_set.select_key_runs(hashes),
-            None => self.index.run_set.select_partitioned_runs(),
-        })
-    }
-
-    fn get_usable_partition_key(&self) -> Option<&str> {
-        self.get_schema().get_partition_key().filter(|_| self.index.is_partitioned_layout_complete)
-    }
-
     /// Returns the hashes of the keys under which the partitioned layout stores all matches of `filter`, if it is
     /// known to do so.
     fn find_key_hashes(&self, filter: Option<&Filter>) -> Option<BTreeSet<u64>> {
-        let name = self.get_usable_partition_key()?;
+        let name =
+            self.get_schema().get_partition_key().filter(|_| self.index.is_partitioned_layout_complete)?;
         let hashes =
             BTreeSet::from_iter(filter?.find_required_values(name)?.into_iter().map(hash_partition_key));
         // Until its flush, a patch that assigns one of the keys leaves the row stored under its former key.
