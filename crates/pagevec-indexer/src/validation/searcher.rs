@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::{
-    Attributes, DEFAULT_EFFORT, ExactQuery, Filter, IndexView, LogView, Operator, RowId, Search,
+    Attributes, DEFAULT_EFFORT, ExactQuery, Filter, IndexView, LogView, Operator, RowId, Schema, Search,
     SearchOutput, SearchParameters, SearchRequest, SelectMode, SelectQuery, Strategy, hash_partition_key,
 };
+use pagevec_serving::state::{find_import, list_committed_imports};
 use pagevec_serving::{Artifacts, Backend, LoadedIndex, LoadedVersion, ReadSet};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -102,7 +103,7 @@ impl<'a> CandidateSearcher<'a> {
             artifacts,
             index,
             published_effort: base.get_effort(),
-            partition_key: base.get_schema().get_partition_key().filter(|_| index.has_partitioned_layout()),
+            partition_key: find_partition_key(base).filter(|_| index.has_partitioned_layout()),
             partition_queries: Mutex::default(),
             unsearched_runs: set.list_unsearched_runs(&index.manifest),
             searched_lists: Mutex::default(),
@@ -290,6 +291,15 @@ impl Searcher for CandidateSearcher<'_> {
         });
         Ok(reply.await?.matches.into_iter().map(|row| row.id).collect())
     }
+}
+
+/// Returns the key of `base`, or else of a committed import, whose schema is adopted only by its publication.
+fn find_partition_key(base: &LoadedVersion) -> Option<&str> {
+    let imports =
+        list_committed_imports(&base.head).filter_map(|(job_id, _)| find_import(&base.head, job_id).ok());
+    let mut schemas =
+        std::iter::once(base.get_schema()).chain(imports.filter_map(|import| import.schema.as_ref()));
+    schemas.find_map(Schema::get_partition_key)
 }
 
 fn create_request(query: &ExactQuery, top_k: usize) -> SearchRequest {

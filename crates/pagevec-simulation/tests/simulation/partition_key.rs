@@ -92,6 +92,9 @@ fn import_builds_each_layout_once_and_confines_a_small_key_to_one_run() {
         commit_import(&simulation, write, true).await;
         assert_settled_group(&simulation, 100, 400).await;
         assert_eq!(count_publications(&simulation, PublicationKind::Compaction), 0);
+        let publications = &simulation.get_head(NAME).publications;
+        let import = publications.iter().find(|publication| publication.kind == PublicationKind::Import);
+        assert!(import.unwrap().partition_query_recall >= Some(0.95));
         let runs = list_partitioned_runs(&simulation);
         let count_runs = |group| {
             let key_hash = hash_partition_key(Some(&Value::Int(group)));
