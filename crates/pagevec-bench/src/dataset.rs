@@ -68,6 +68,10 @@ pub struct DatasetOptions {
     /// Gives each row one of 5,000 Zipf-distributed matters and a date, also in an import
     #[arg(long, conflicts_with = "archive_rows")]
     pub matters: bool,
+    /// Declares the matter as the partition key when an import begins
+    #[arg(long, requires = "matters")]
+    #[serde(default)]
+    pub partition_key: bool,
 }
 
 impl DatasetOptions {

@@ -35,7 +35,12 @@ pub struct Import<'a> {
 impl<'a> Import<'a> {
     /// Starts an import.
     pub async fn begin(target: &'a Target) -> Result<Self> {
-        Self::begin_with_schema(target, Value::Null).await
+        let schema = target
+            .dataset
+            .get_options()
+            .partition_key
+            .then(|| json!({"matter": {"type": "string", "partition_key": true}}));
+        Self::begin_with_schema(target, schema.into()).await
     }
 
     /// Starts an import that declares attribute types.
