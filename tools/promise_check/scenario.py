@@ -46,6 +46,7 @@ class Scenario:
             "patches", Generator("cosine_distance", has_text_ids=True, declares_partition_key=True)
         )
         self.filters = self.create_workload("filters", Generator("cosine_distance", has_text_ids=False))
+        self.bulk = self.create_workload("bulk", Generator("cosine_distance", has_text_ids=False))
         self.twins = [
             self.create_workload(f"twin-{index}", Generator("cosine_distance", has_text_ids=False))
             for index in range(2)
@@ -110,6 +111,8 @@ class Scenario:
             partial(self.filters.run_filter_write, client_index=index) for index in range(FILTER_WRITER_COUNT)
         ]
         steps += [self.filters.run_audit]
+        steps += [partial(self.bulk.run_bulk_write, client_index=index) for index in range(WRITER_COUNT)]
+        steps += [partial(self.bulk.run_filter_write, client_index=WRITER_COUNT), self.bulk.run_audit]
         steps += [self.self_retrieval.run_search] * SELF_RETRIEVAL_CLIENT_COUNT
         steps += [
             self.self_retrieval.run_insert,
@@ -227,6 +230,7 @@ class Scenario:
             *self.twins,
             self.patches,
             self.filters,
+            self.bulk,
             self.lifecycle,
             self.restores,
             self.self_retrieval,

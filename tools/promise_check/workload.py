@@ -18,6 +18,9 @@ from .generator import (
 from .history import Event, Json
 
 ALL_FIELDS = {"include_attributes": True, "vector_encoding": "base64"}
+# Above the size from which the receiving node uploads a write.
+BULK_PADDING = "x" * (520 << 10)
+BULK_WRITE_INTERVAL_SECONDS = 3
 
 
 class Workload:
@@ -57,6 +60,18 @@ class Workload:
             self.unknown_write_ids.append(ids)
         time.sleep(source.expovariate(20))
         return event
+
+    def run_bulk_write(self, source: random.Random, client_index: int) -> None:
+        """Upserts and deletes contended ids at the same time as the other clients, which begins a bulk load."""
+        time.sleep(-time.monotonic() % BULK_WRITE_INTERVAL_SECONDS)
+        numbers = source.sample(range(CONTENDED_ID_COUNT), 8)
+        body = self.generator.generate_write(source, numbers[:5])
+        body["deletes"] = [self.generator.format_id(number) for number in numbers[5:]]
+        body["schema"] = SCHEMA | {"padding": {"type": "string", "filterable": False}}
+        body["upsert_rows"][0]["padding"] = BULK_PADDING
+        ids = self.latest_write_ids[client_index] = [body["upsert_rows"][-1]["id"]]
+        if self.client.call("write", "POST", "v2", body).has_unknown_outcome:
+            self.unknown_write_ids.append(ids)
 
     def run_patch(self, source: random.Random, client_index: int) -> None:
         """Sends patches and conditional writes for the contended ids, and for a few that imports replace."""

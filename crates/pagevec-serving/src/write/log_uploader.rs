@@ -160,6 +160,7 @@ impl LogUploader {
         let index_section = Bytes::copy_from_slice(&bytes[..index_length as usize]);
         Artifacts::new(&self.store, &namespace.name, Priority::Head).put(id, 0, bytes).await?;
         self.log_fetcher.recent_logs.insert(&namespace.name, id, index_section);
+        metrics::counter!("pagevec_log_uploads_total").increment(1);
         Ok(Some(upload))
     }
 }

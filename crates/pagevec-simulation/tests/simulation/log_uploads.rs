@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::join;
 use pagevec_catalog::{LOG_UPLOADS_FEATURE, RecoveryError, format_head_copy_key, format_head_key};
-use pagevec_simulation::{Topology, run_scenario};
+use pagevec_simulation::{LabelMode, Topology, run_scenario, set_label_mode};
 
 use super::purges::{contains_marker, generate_marker_rows, wait_for_erasure};
 use super::*;
@@ -133,6 +133,26 @@ fn upload_for_a_deleted_namespace_is_not_committed_to_its_recreation() {
         let (_, result) = write_with_pause(&simulation, uploader, recreate).await;
         assert_eq!(result.unwrap_err().code, pagevec_node::ErrorCode::InvalidInput);
         assert_eq!(simulation.get_event_count("stale log upload"), 1);
+        simulation.assert_readable(NAME).await;
+    });
+}
+
+#[test]
+fn upload_without_a_new_text_index_is_not_committed() {
+    run_scenario(create_topology(), async |simulation| {
+        set_label_mode(LabelMode::Unindexed);
+        let uploader = begin_bulk_load(&simulation).await;
+        let job_id = simulation.get_head(NAME).find_newest_upload_job().unwrap().id;
+        let enable_text_indexes = async {
+            set_label_mode(LabelMode::Indexed);
+            let write = Write::default();
+            simulation.write(choose_other_query_node(uploader), NAME, SHAPE, write).await.unwrap();
+            assert!(simulation.get_head(NAME).find_job(job_id).is_some());
+        };
+        write_with_pause(&simulation, uploader, enable_text_indexes).await.1.unwrap();
+        assert_eq!(simulation.get_event_count("stale log upload"), 1);
+        assert_eq!(simulation.get_event_count("committed log upload"), 0);
+        simulation.wait_until_settled(NAME).await;
         simulation.assert_readable(NAME).await;
     });
 }

@@ -12,6 +12,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("pagevec_key_index_reads_total", "Pages of the key index read from the store"),
     ("pagevec_key_lookup_failures_total", "Failed calls to the key index"),
     ("pagevec_key_lookups_total", "Calls to the key index"),
+    ("pagevec_log_uploads_total", "Writes of a bulk load whose log object this node stored"),
     ("pagevec_maintenance_failures_total", "Failed attempts at indexing or garbage collection"),
     ("pagevec_page_cache_evictions_total", "Index pages evicted from memory"),
     ("pagevec_page_cache_loads_total", "Index pages loaded into memory"),
