@@ -197,6 +197,9 @@ impl Serving {
                 memory_pool: memory_pool.clone(),
                 limits: limits.clone(),
                 upload_count: Default::default(),
+                encoding_permits: tokio::sync::Semaphore::new(
+                    environment.get_compute_thread_count().div_ceil(2),
+                ),
             },
             timeout: limits.write_timeout,
             max_filter_delete_count: limits.max_filter_delete_count,

@@ -12,6 +12,7 @@ use pagevec_error::Result;
 use pagevec_index::{Schema, WriteRequest};
 use pagevec_storage::{Priority, Store};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 use super::log_encoder::LogEncoder;
 use super::log_merge::AcceptedWrite;
@@ -94,6 +95,8 @@ pub struct LogUploader {
     pub memory_pool: Arc<MemoryPool>,
     pub limits: Limits,
     pub upload_count: AtomicU64,
+    /// Fewer than the compute threads, because swaps and queries must not queue behind a backlog of uploads.
+    pub encoding_permits: Semaphore,
 }
 
 impl LogUploader {
@@ -146,9 +149,10 @@ impl LogUploader {
             let (entry, bytes) = encoder.encode_log(&head, &schema, &mut [write])?;
             Some((UploadedWrite { entry, schema }, bytes))
         };
-        let Some((write, bytes)) = self.store.get_environment().compute(encode_write).await else {
-            return Ok(None);
-        };
+        let permit = self.encoding_permits.acquire().await;
+        let encoded = self.store.get_environment().compute(encode_write).await;
+        drop(permit);
+        let Some((write, bytes)) = encoded else { return Ok(None) };
         let LogEntry { id, index_length, .. } = write.entry;
         let upload = LogUpload {
             operation: Arc::new(Operation::Upload(write)),
