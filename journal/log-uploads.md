@@ -27,3 +27,18 @@ The epoch of a log object was the version that commits it. An uploader cannot kn
 
 The committer evaluates filters and conditions without the rows of uploads, so those are the last writes of their swap.
 Query nodes fetch a new object's codes from its uploader, whose node id is in the nonce.
+
+## Measurements
+
+The machine had 32 cores and a load average of 60 to 130 from other work, so the times are upper bounds. The store took 20 to 80 ms per request.
+
+| Four query nodes, 768 dimensions | Before | After |
+|---|---|---|
+| Rows/s committed for 24 clients with 1,000 rows per request, without indexers; three alternating runs | 6,861; 7,674; 7,639 | 28,752; 26,233; 26,665 |
+| Swaps per second in those runs | 0.7 | 3.3 |
+| Median write at 7,000 rows/s, with three indexers and 68 queries/s | 2.4 s; 0.70 s | 0.69 s, and about 0.5 s until the store lacked CPU |
+
+No write failed at 7,000 rows/s. The queries that failed were 6 and 0 of about 4,100 before, and 190 after, all in the last nine seconds, when the store answered late.
+
+At an offered 25,000 rows/s the store and the nodes lacked CPU, the namespace made 11 swaps in a minute, and the log filled. The compute threads serve their work in order, so a swap
+can wait for every queued upload. Uploads now take at most half of those threads. That limit has not been measured, nor has a sustained 25,000 rows/s.
