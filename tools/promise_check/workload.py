@@ -67,7 +67,7 @@ class Workload:
         numbers = source.sample(range(CONTENDED_ID_COUNT), 8)
         body = self.generator.generate_write(source, numbers[:5])
         body["deletes"] = [self.generator.format_id(number) for number in numbers[5:]]
-        body["schema"] = SCHEMA | {"padding": {"type": "string", "filterable": False}}
+        body["schema"] = body["schema"] | {"padding": {"type": "string", "filterable": False}}
         body["upsert_rows"][0]["padding"] = BULK_PADDING
         ids = self.latest_write_ids[client_index] = [body["upsert_rows"][-1]["id"]]
         if self.client.call("write", "POST", "v2", body).has_unknown_outcome:
