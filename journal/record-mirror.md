@@ -20,6 +20,10 @@ bytes from the main bucket. For marked runs, a read costs `mirror_cost_fraction`
 | 32 KB ranges, fraction 0.1 | | .9933 / .9872 | 9.0 / 10.2 | 70 / 70 |
 | No range limit, fraction 0.2, a read priced at 20 KB | | .9925 / .9865 | 5.5 / 7.0 | 311 / 295 |
 | No range limit, fraction 0.1, a read priced at 2 KB | | .9910 / .9843 | 7.1 / 8.5 | 113 / 105 |
+| 3 copies, no range limit, fraction 0.2, a read priced at 20 KB | 16,149 | .9936 / .9865 | 3.7 / 5.1 | 463 / 467 |
+
+**Mirrored runs need no copies.** Under one plan, three copies save 1.8 to 1.9 reads and raise the recall by at most 0.0011. At 4 billion rows and 2,000 queries/s, those reads cost $300 a month, and the
+copies $4,600 in the mirror alone (calculated). The plan with 32 KB ranges was not measured with copies.
 
 My first guess was that a price per byte would bound the bytes, as it does for the main bucket. It does not at equal recall. The greedy cover extends a range whenever the next row
 is worth the gap, and never compares that with a second read. Cheap reads make rows worth more, so ranges grew. A limit on the length is simpler, and does not charge a large record for its own size.
