@@ -12,10 +12,10 @@ mod pod_vec;
 mod quantize;
 
 pub use codes::{
-    Basis, BlockCodes, BlockCodesV1, COMPARED_SIGN_COUNT, CellDistance, CellSummary, CentroidTable,
-    CentroidTableV1, CodeWidth, CompactQuery, Estimate, MAX_DIMENSION, Projection, QuantizedQuery,
-    RotatedQuery, RowSelector, ScanLimit, Scanner, SignMatch, TILE_ROW_COUNT, convert_to_squared_distance,
-    get_rotated_dimension, prefetch,
+    Basis, BlockCodes, BlockCodesV1, COMPARED_SIGN_COUNT, CellBatch, CellDistance, CellSummary,
+    CentroidTable, CentroidTableV1, CodeWidth, CompactQuery, Estimate, MAX_DIMENSION, Projection,
+    QuantizedQuery, RotatedQuery, RowSelector, ScanLimit, Scanner, SignMatch, TILE_ROW_COUNT,
+    convert_to_squared_distance, get_rotated_dimension, prefetch,
 };
 pub use cpu::{Cpu, InstructionSet};
 pub use distance::{

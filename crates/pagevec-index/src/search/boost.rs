@@ -3,9 +3,9 @@
 //! The *alignment* of a query is the mean cosine between it and its nearest rows, relative to the centroids of
 //! those rows' groups. It is lower for a query that lies between the clusters than for a stored row.
 
-use pagevec_vector::{CentroidTable, QuantizedQuery};
+use pagevec_vector::CellDistance;
 
-use super::math::{compute_exponential, compute_logarithm, list_smallest};
+use super::math::{compute_exponential, compute_logarithm};
 use super::model::{CellShape, list_informative_margins};
 use super::parameters::LEVELS_PER_LOG_MISS;
 use super::pool::NearestRows;
@@ -126,23 +126,16 @@ pub(super) fn find_probe_distance(query: &ScanQuery, step: usize, nearest: &Near
         .then_some(PROBE_DISTANCE_FACTOR * nearest.bound)
 }
 
-/// Returns up to `count` of `cells` that are much wider than `bound`, and of which `query` could be a row.
-pub(super) fn list_enclosing_cells<'a>(
-    table: &CentroidTable,
-    query: &QuantizedQuery,
-    cells: impl Iterator<Item = (usize, &'a CellShape)>,
-    bound: f32,
-    count: usize,
-) -> Vec<usize> {
-    let is_wide = |shape: &CellShape| {
-        shape.mean_distance > MIN_WIDE_BLOCK_RATIO * bound && shape.compute_margin(0.0) <= 1.0
-    };
-    let mut ratios = Vec::new();
-    table.measure_cells(
-        query,
-        cells.filter(|cell| is_wide(cell.1)).map(|cell| cell.0),
-        |cell| (cell.squared_distance - cell.error) / (cell.radius * cell.radius),
-        |index, ratio| ratios.extend((ratio <= MAX_ENCLOSED_RATIO).then_some((index, ratio))),
-    );
-    list_smallest(ratios.into_iter(), count)
+/// Returns the squared distance of the query from the centroid of `cell`, in squared radii.
+#[inline(always)]
+pub(super) fn compute_enclosure_ratio(cell: CellDistance) -> f32 {
+    (cell.squared_distance - cell.error) / (cell.radius * cell.radius)
+}
+
+/// Returns whether a cell is much wider than `bound`, and the query could be one of its rows.
+#[inline(always)]
+pub(super) fn is_enclosing_cell(shape: &CellShape, enclosure_ratio: f32, bound: f32) -> bool {
+    (shape.mean_distance > MIN_WIDE_BLOCK_RATIO * bound)
+        & (shape.compute_margin(0.0) <= 1.0)
+        & (enclosure_ratio <= MAX_ENCLOSED_RATIO)
 }

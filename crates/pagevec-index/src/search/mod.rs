@@ -7,6 +7,7 @@
 mod backend;
 mod batch_scan;
 mod beam;
+mod block_frontier;
 mod boost;
 mod candidates;
 mod context;

@@ -59,7 +59,7 @@ fn traverse_segment(scan: &mut SegmentScan, steps: &[TraversalStep]) -> Result<V
         guides.insert_rows(traversal.scan, step.index);
         let statistics = Some(traversal.run_step(step));
         let mut reply = StepReply { statistics, ..collect_step(traversal.scan, step.index) };
-        reply.boundary.tight_bound = traversal.tight_bound;
+        reply.boundary.tight_bound = traversal.frontier.tight_bound;
         reply
     };
     Ok(steps.iter().map(run_step).collect())

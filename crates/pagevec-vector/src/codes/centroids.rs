@@ -6,7 +6,7 @@ use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 use super::Projection;
-use super::kernels::{compute_nibble_dot, compute_nibble_dots, prefetch};
+use super::kernels::{compute_nibble_dot, compute_nibble_dots, prefetch, prefetch_element};
 use super::query::{QuantizedQuery, round_to_integer};
 use super::rotation::{BAND_DIMENSION, get_rotated_dimension, is_rotated_dimension, list_band_norms};
 use crate::{Cpu, PodVec, compute_dot_product, compute_squared_distance};
@@ -15,6 +15,9 @@ use crate::{Cpu, PodVec, compute_dot_product, compute_squared_distance};
 const MAX_MEAN_TRUNCATED_FRACTION: f32 = 0.03;
 /// It removes at most this fraction of the squared norm of any one centroid.
 const MAX_TRUNCATED_FRACTION: f32 = 0.5;
+
+/// The number of cells that are measured together.
+const LANE_COUNT: usize = 16;
 
 /// The centroid, spread and size of a set of rotated rows.
 #[derive(Clone, Debug, PartialEq)]
@@ -88,6 +91,29 @@ pub struct CellDistance {
     pub error: f32,
     /// The root mean square distance of the rows from their centroid.
     pub radius: f32,
+}
+
+/// The fields of 16 [`CellDistance`] values, in columns.
+pub struct CellBatch {
+    squared_distances: [f32; LANE_COUNT],
+    errors: [f32; LANE_COUNT],
+    radii: [f32; LANE_COUNT],
+}
+
+impl CellBatch {
+    /// Applies `convert` to each cell. It is vectorized if it is marked `#[inline(always)]`.
+    #[inline(always)]
+    pub fn convert_cells<T: Copy + Default>(&self, convert: impl Fn(CellDistance) -> T) -> [T; LANE_COUNT] {
+        let mut outputs = [T::default(); LANE_COUNT];
+        for (lane, output) in outputs.iter_mut().enumerate() {
+            *output = convert(CellDistance {
+                squared_distance: self.squared_distances[lane],
+                error: self.errors[lane],
+                radius: self.radii[lane],
+            });
+        }
+        outputs
+    }
 }
 
 /// Quantized [`CellSummary`] values. Byte `j` of each 64 holds dimensions `j` and `j + 64` of each 128.
@@ -215,59 +241,99 @@ impl CentroidTable {
     pub fn measure_cells<T: Copy + Default>(
         &self,
         query: &QuantizedQuery,
-        mut indexes: impl Iterator<Item = usize>,
+        indexes: impl Iterator<Item = usize>,
         convert: impl Fn(CellDistance) -> T,
         mut visit: impl FnMut(usize, T),
     ) {
-        const LANE_COUNT: usize = 16;
-        let values = &query.values[..self.dimension];
-        let error_scale = 2.0 / (self.dimension as f32).sqrt();
-        let (squared_norm, step, query_error_scale) =
-            (query.squared_norm, query.step, query.step / 3f32.sqrt());
-        // Unused lanes measure cell 0.
-        let mut prefetch_batch = || {
-            let (mut batch, mut count) = ([0; LANE_COUNT], 0);
-            for index in indexes.by_ref().take(LANE_COUNT) {
-                self.prefetch_cell(index);
-                batch[count] = index;
-                count += 1;
-            }
-            (batch, count)
-        };
-        let mut batches = [prefetch_batch(), prefetch_batch()];
-        query.cpu.vectorize(
+        self.measure_batches(
+            query,
+            indexes,
             #[inline(always)]
-            || {
-                let zero_sum =
-                    self.zero_code * values.iter().map(|&value| i32::from(value)).sum::<i32>() as f32;
-                while let (batch, count @ 1..) = batches[0] {
-                    batches = [batches[1], prefetch_batch()];
-                    let mut fields = [[0.0; LANE_COUNT]; 4];
-                    for (lane, &index) in batch.iter().enumerate() {
-                        let header = &self.headers[index];
-                        (fields[0][lane], fields[1][lane]) = (header.scale * header.gain, header.norm);
-                        (fields[2][lane], fields[3][lane]) = (header.error, header.radius);
-                    }
-                    let sums = compute_nibble_dots(query.cpu, &self.codes, &batch, values);
-                    // Opaque to the optimizer, which otherwise merges the three loops into a scalar one.
-                    let [scales, norms, errors, radii] = *std::hint::black_box(&fields);
-                    let mut outputs = [T::default(); LANE_COUNT];
-                    for lane in 0..LANE_COUNT {
-                        let dot = (sums[lane] as f32 - zero_sum) * scales[lane] * step;
-                        let distance = (squared_norm + norms[lane] * norms[lane] - 2.0 * dot).max(0.0);
-                        outputs[lane] = convert(CellDistance {
-                            squared_distance: distance,
-                            error: error_scale * errors[lane] * distance.sqrt()
-                                + query_error_scale * norms[lane],
-                            radius: radii[lane],
-                        });
-                    }
-                    for (&index, &output) in batch[..count].iter().zip(std::hint::black_box(&outputs)) {
-                        visit(index, output);
-                    }
+            |indexes, batch| {
+                let outputs = batch.convert_cells(&convert);
+                for (&index, &output) in indexes.iter().zip(std::hint::black_box(&outputs)) {
+                    visit(index, output);
                 }
             },
         );
+    }
+
+    /// Calls `visit` with up to 16 of `indexes` at a time, and with the distances of their cells from `query`. The
+    /// remaining cells of a batch repeat its first. `visit` is vectorized if it is marked `#[inline(always)]`.
+    #[inline]
+    pub fn measure_batches(
+        &self,
+        query: &QuantizedQuery,
+        mut indexes: impl Iterator<Item = usize>,
+        mut visit: impl FnMut(&[usize], &CellBatch),
+    ) {
+        const BATCH_COUNT: usize = 3;
+        let values = &query.values[..self.dimension];
+        let band_sums = &query.band_sums[..self.dimension / BAND_DIMENSION];
+        let zero_sum = self.zero_code * band_sums.iter().map(|&sum| i32::from(sum)).sum::<i32>() as f32;
+        let error_scale = 2.0 / (self.dimension as f32).sqrt();
+        let query_error_scale = query.step / 3f32.sqrt();
+        query.cpu.vectorize(
+            #[inline(always)]
+            move || {
+                // A ring of the current batch and of those that are being loaded.
+                let mut batches = [[0; LANE_COUNT]; BATCH_COUNT];
+                let mut counts = [0; BATCH_COUNT];
+                for slot in 0..BATCH_COUNT - 1 {
+                    counts[slot] = self.prefetch_batch(&mut indexes, &mut batches[slot]);
+                }
+                for slot in (0..BATCH_COUNT).cycle() {
+                    if counts[slot] == 0 {
+                        return;
+                    }
+                    let free_slot = (slot + BATCH_COUNT - 1) % BATCH_COUNT;
+                    counts[free_slot] = self.prefetch_batch(&mut indexes, &mut batches[free_slot]);
+                    let mut fields = [[0.0; LANE_COUNT]; 4];
+                    for (lane, &index) in batches[slot].iter().enumerate() {
+                        let header = &self.headers[index];
+                        fields[0][lane] = header.scale * header.gain;
+                        fields[1][lane] = header.norm;
+                        fields[2][lane] = header.error;
+                        fields[3][lane] = header.radius;
+                    }
+                    let sums = compute_nibble_dots(query.cpu, &self.codes, &batches[slot], values);
+                    // Opaque to the optimizer, which otherwise merges the loops into a scalar one.
+                    let [scales, norms, errors, radii] = *std::hint::black_box(&fields);
+                    let mut batch = CellBatch { squared_distances: [0.0; LANE_COUNT], errors, radii };
+                    for lane in 0..LANE_COUNT {
+                        let dot = (sums[lane] as f32 - zero_sum) * scales[lane] * query.step;
+                        let distance = (query.squared_norm + norms[lane] * norms[lane] - 2.0 * dot).max(0.0);
+                        batch.squared_distances[lane] = distance;
+                        batch.errors[lane] =
+                            error_scale * errors[lane] * distance.sqrt() + query_error_scale * norms[lane];
+                    }
+                    visit(&batches[slot][..counts[slot]], std::hint::black_box(&batch));
+                }
+            },
+        );
+    }
+
+    /// Moves the next of `indexes` to `batch`, starts loading their cells, and returns their number.
+    #[inline(always)]
+    fn prefetch_batch(
+        &self,
+        indexes: &mut impl Iterator<Item = usize>,
+        batch: &mut [usize; LANE_COUNT],
+    ) -> usize {
+        let Some(first_index) = indexes.next() else { return 0 };
+        let mut count = 1;
+        *batch = [first_index; LANE_COUNT];
+        for (lane, index) in batch[1..].iter_mut().zip(indexes) {
+            *lane = index;
+            count += 1;
+        }
+        let bands = self.codes.as_chunks::<{ BAND_DIMENSION / 2 }>().0;
+        let band_count = self.dimension / BAND_DIMENSION;
+        for &index in &batch[..count] {
+            prefetch_element(&self.headers, index);
+            (0..band_count).for_each(|band| prefetch_element(bands, index * band_count + band));
+        }
+        count
     }
 
     /// Returns the number of rows of cell `index`.
@@ -296,20 +362,15 @@ impl CentroidTable {
         list_band_norms(&self.decode_cell(index, self.dimension).centroid).collect()
     }
 
-    /// Returns the dot product of `query` and the decoded centroid `index` in `band`, where the query's values sum
-    /// to `value_sum`.
+    /// Returns the dot product of `query` and the decoded centroid `index` in `band`.
     #[inline(always)]
-    pub(super) fn compute_band_dot(
-        &self,
-        query: &QuantizedQuery,
-        index: usize,
-        band: usize,
-        value_sum: i32,
-    ) -> f32 {
+    pub(super) fn compute_band_dot(&self, query: &QuantizedQuery, index: usize, band: usize) -> f32 {
         let codes = &self.get_codes(index)[band * BAND_DIMENSION / 2..][..BAND_DIMENSION / 2];
         let sum =
             compute_nibble_dot(query.cpu, codes, &query.values[band * BAND_DIMENSION..][..BAND_DIMENSION]);
-        (sum as f32 - self.zero_code * value_sum as f32) * self.headers[index].scale * query.step
+        (sum as f32 - self.zero_code * f32::from(query.band_sums[band]))
+            * self.headers[index].scale
+            * query.step
     }
 
     /// Returns an upper bound on the norm of the decoded centroid `index`.

@@ -59,7 +59,6 @@ pub(super) struct Estimator {
     /// The standard error includes this fraction of the largest possible bias.
     pub bias_fraction: f32,
     band_norms: Vec<f32>,
-    band_sums: Vec<i32>,
     /// What the remaining fields were prepared for: the allocation, the planes of the first pass and the levels.
     prepared: (BitAllocation, usize, usize),
     /// The bands in which the query may have a larger share of its energy than the rows, with those two shares.
@@ -76,12 +75,8 @@ pub(super) struct Estimator {
 
 impl Estimator {
     pub fn new(query: QuantizedQuery, errors: QueryErrors, is_local: bool, bias_fraction: f32) -> Self {
-        let bands = query.values.as_chunks::<BAND_DIMENSION>().0.iter();
         Self {
             band_norms: list_band_norms(&query.centered).collect(),
-            band_sums: bands
-                .map(|band| band.iter().map(|&value| i16::from(value)).sum::<i16>().into())
-                .collect(),
             query,
             errors,
             is_local,
@@ -129,7 +124,7 @@ impl Estimator {
         self.weighted_sum = self
             .planes
             .iter()
-            .map(|plane| i32::from(plane.weight) * self.band_sums[usize::from(plane.band)])
+            .map(|plane| i32::from(plane.weight) * i32::from(self.query.band_sums[usize::from(plane.band)]))
             .sum();
 
         let compaction_variance = self.errors.coordinate_error * self.errors.coordinate_error;
@@ -189,8 +184,7 @@ impl Estimator {
         for (band, (&query_norm, error)) in self.band_norms.iter().zip(band_errors).enumerate() {
             let mut distance = query_norm;
             if let Some(norm) = centroid_norms.get(band) {
-                distance +=
-                    norm - 2.0 * codes.centroids.compute_band_dot(query, block, band, self.band_sums[band]);
+                distance += norm - 2.0 * codes.centroids.compute_band_dot(query, block, band);
                 centroid_norm += norm;
             }
             centroid_distance += distance;

@@ -39,7 +39,7 @@ pub use allocation::CodeWidth;
 use allocation::{BitAllocation, MAX_LEVEL_COUNT};
 pub use basis::{Basis, Projection};
 use bytemuck::{Pod, Zeroable};
-pub use centroids::{CellDistance, CellSummary, CentroidTable};
+pub use centroids::{CellBatch, CellDistance, CellSummary, CentroidTable};
 use kernels::{TILE_PADDING, WORDS_PER_PLANE};
 pub use kernels::{TILE_ROW_COUNT, prefetch};
 use level::Level;

@@ -1,6 +1,8 @@
 //! The integer form of a query that the kernels consume.
 
+use super::MAX_BAND_COUNT;
 use super::kernels::TABLE_BYTES_PER_WORD;
+use super::rotation::BAND_DIMENSION;
 use crate::{Cpu, compute_dot_product};
 
 /// Largest magnitude of a quantized coordinate; keeps every lookup table entry within 7 bits.
@@ -16,6 +18,8 @@ pub struct QuantizedQuery {
     pub(super) centered: Vec<f32>,
     pub(super) squared_norm: f32,
     pub(super) values: Vec<i8>,
+    /// The sum of `values` in each band.
+    pub(super) band_sums: [i16; MAX_BAND_COUNT],
     /// The size of one unit of `values`.
     pub(super) step: f32,
     pub(super) cpu: Cpu,
@@ -26,6 +30,7 @@ impl QuantizedQuery {
     pub fn new(rotated: &[f32], origin: &[f32], cpu: Cpu) -> Self {
         let mut centered = rotated.to_vec();
         let mut values = vec![0i8; rotated.len()];
+        let mut band_sums = [0; MAX_BAND_COUNT];
         let step = cpu.vectorize(
             #[inline(always)]
             || {
@@ -37,10 +42,20 @@ impl QuantizedQuery {
                 for (value, centered) in values.iter_mut().zip(&centered) {
                     *value = round_to_integer(centered * inverse_step).clamp(-126, 126) as i8;
                 }
+                for (sum, band) in band_sums.iter_mut().zip(values.as_chunks::<BAND_DIMENSION>().0) {
+                    *sum = band.iter().map(|&value| i16::from(value)).sum();
+                }
                 step
             },
         );
-        Self { squared_norm: compute_dot_product(&centered, &centered), centered, values, step, cpu }
+        Self {
+            squared_norm: compute_dot_product(&centered, &centered),
+            centered,
+            values,
+            band_sums,
+            step,
+            cpu,
+        }
     }
 
     /// Returns the lookup tables for sign bits: for every 32 dimensions, the tables of the four low nibbles

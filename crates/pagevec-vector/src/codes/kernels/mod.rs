@@ -13,7 +13,7 @@ mod tests;
 mod tile;
 
 pub use self::prefetcher::prefetch;
-pub(super) use self::prefetcher::{Prefetcher, prefetch_strided};
+pub(super) use self::prefetcher::{Prefetcher, prefetch_element, prefetch_strided};
 pub use self::tile::TILE_ROW_COUNT;
 pub(super) use self::tile::{TABLE_BYTES_PER_WORD, TILE_PADDING, Tile, WORDS_PER_PLANE, WeightedBand};
 use crate::{Cpu, InstructionSet};

@@ -14,6 +14,12 @@ pub fn prefetch_strided<T>(values: &[T], stride: usize, count: usize) {
     (0..count).for_each(|index| prefetch_line(values.as_ptr().wrapping_add(index * stride).cast()));
 }
 
+/// Starts loading the cache line with the first byte of `values[index]`, if there is one.
+#[inline(always)]
+pub fn prefetch_element<T>(values: &[T], index: usize) {
+    prefetch_line(values.as_ptr().wrapping_add(index).cast());
+}
+
 /// Loads a range of memory into the cache a few lines at a time, so that loading overlaps computation.
 pub struct Prefetcher {
     next_line: *const u8,
