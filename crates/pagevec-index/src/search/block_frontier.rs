@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use pagevec_vector::{CentroidTable, Cpu, QuantizedQuery, collect_mask, iterate_set_bits};
+use smallvec::SmallVec;
 
 use super::boost::{compute_enclosure_ratio, is_enclosing_cell};
-use super::math::list_smallest;
+use super::math::{list_smallest, pack_sort_key};
 use super::model::{CellShape, is_tight, score_blocks};
 use super::pool::NearestRows;
 
@@ -13,8 +14,12 @@ use super::pool::NearestRows;
 const UNREACHED: u32 = u32::MAX;
 const REMOVED: u32 = u32::MAX - 1;
 
+/// One value for each block of a batch. Most batches fit on the stack, which is in the CPU cache.
+pub(super) type BlockList<T> = SmallVec<[T; 32]>;
+
 /// A block is *reached* when its group is expanded or when an edge leads to it. The frontier has the reached blocks that
 /// may have a matching row and are not scanned. Methods name them by their index in it.
+#[derive(Default)]
 pub(super) struct BlockFrontier {
     /// For each block of the segment, its index in `blocks`.
     indexes: Vec<u32>,
@@ -24,6 +29,8 @@ pub(super) struct BlockFrontier {
     enclosure_ratios: Vec<f32>,
     /// The total weight of the edges into each block, until [`Self::take_best`] replaces it with the score.
     scores: Vec<f32>,
+    /// A buffer for the indexes that [`Self::take_best`] selects.
+    selected_indexes: Vec<usize>,
     pub reached_count: usize,
     /// The reached blocks without a match.
     pub rejected_count: usize,
@@ -39,17 +46,22 @@ pub(super) struct ScoredBlock {
 }
 
 impl BlockFrontier {
-    pub fn new(block_count: usize) -> Self {
-        Self {
-            indexes: vec![UNREACHED; block_count],
-            blocks: Vec::with_capacity(block_count),
-            shapes: Vec::with_capacity(block_count),
-            enclosure_ratios: Vec::with_capacity(block_count),
-            scores: Vec::with_capacity(block_count),
-            reached_count: 0,
-            rejected_count: 0,
-            tight_bound: f32::INFINITY,
+    /// Starts the traversal of a segment of `block_count` blocks, in the existing buffers.
+    pub fn reset(&mut self, block_count: usize) {
+        fn clear_column<T>(column: &mut Vec<T>, capacity: usize) {
+            column.clear();
+            column.reserve(capacity);
         }
+        clear_column(&mut self.indexes, block_count);
+        clear_column(&mut self.blocks, block_count);
+        clear_column(&mut self.shapes, block_count);
+        clear_column(&mut self.enclosure_ratios, block_count);
+        clear_column(&mut self.scores, block_count);
+        clear_column(&mut self.selected_indexes, block_count);
+        self.indexes.resize(block_count, UNREACHED);
+        self.reached_count = 0;
+        self.rejected_count = 0;
+        self.tight_bound = f32::INFINITY;
     }
 
     /// Returns whether `block` is in the frontier or not reached.
@@ -130,9 +142,10 @@ impl BlockFrontier {
         nearest: &NearestRows,
         edge_weight: f32,
         min_score: f32,
-    ) -> Vec<ScoredBlock> {
+    ) -> BlockList<ScoredBlock> {
         self.scores.resize(self.blocks.len(), 0.0);
-        let mut best = Vec::with_capacity(self.blocks.len());
+        let mut best = std::mem::take(&mut self.selected_indexes);
+        best.clear();
         Cpu::detect().vectorize(
             #[inline(always)]
             || {
@@ -144,7 +157,8 @@ impl BlockFrontier {
             },
         );
         if best.len() > count {
-            best = list_smallest(best.iter().map(|&index| (index, -self.scores[index])), count);
+            best.select_nth_unstable_by_key(count, |&index| pack_sort_key(-self.scores[index], index));
+            best.truncate(count);
             best.sort_unstable();
         }
         let describe_block = |&index: &usize| ScoredBlock {
@@ -155,12 +169,13 @@ impl BlockFrontier {
         let best_blocks = best.iter().map(describe_block).collect();
         self.scores.clear();
         best.iter().rev().for_each(|&index| self.remove_index(index));
+        self.selected_indexes = best;
         best_blocks
     }
 
     /// Returns up to `count` measured blocks that are much wider than `bound`, and of which the query could be a row.
     pub fn list_enclosing_blocks(&self, bound: f32, count: usize) -> Vec<u32> {
-        let mut ratios = Vec::with_capacity(self.blocks.len());
+        let mut ratios = BlockList::new();
         Cpu::detect().vectorize(
             #[inline(always)]
             || {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::context::Context;
 use super::pool::Pool;
-use super::segment_scan::SegmentScan;
+use super::segment_scan::{ScanCache, SegmentScan};
 use super::{ScanQuery, SearchBackend};
 use crate::{Extent, Filter, FormatError, LogEntry, LogIndex, PageLister, PageStage, SegmentData};
 
@@ -84,12 +84,13 @@ impl LogScan {
         inputs: &[(Arc<LogIndex>, SegmentData)],
         run_count: usize,
     ) -> Result<(), FormatError> {
-        let (query, mut scanner) = (&self.query, None);
+        let query = &self.query;
+        let mut cache = ScanCache::default();
         for (index, data) in inputs {
             if data.segment.get_row_count() > 0 {
                 let source = (run_count + self.extents.len()) as u32;
                 let rotated = query.rotated.get_query(None, &data.segment.page)?;
-                let mut scan = SegmentScan::new(query, (source, data), &mut self.pool, &mut scanner)?;
+                let mut scan = SegmentScan::new(query, (source, data), &mut self.pool, &mut cache)?;
                 // An exhaustive search needs error bounds that hold for any data.
                 if !query.parameters.is_exhaustive {
                     scan.refinement = Some((&index.quantized_rows, rotated.get_values()));

@@ -36,6 +36,12 @@ pub fn get_sort_key(value: f32) -> i32 {
     bits ^ ((bits >> 31) & i32::MAX)
 }
 
+/// Returns a key that orders by `value`, and then by `index`, which is below 2^32.
+#[inline]
+pub fn pack_sort_key(value: f32, index: usize) -> i64 {
+    (i64::from(get_sort_key(value)) << 32) | index as i64
+}
+
 /// Keeps the `count` items with the smallest keys, in ascending order. Keys must be distinct.
 pub fn keep_smallest<T, K: Ord>(items: &mut Vec<T>, count: usize, get_key: impl Fn(&T) -> K) {
     if items.len() > count {
@@ -47,8 +53,7 @@ pub fn keep_smallest<T, K: Ord>(items: &mut Vec<T>, count: usize, get_key: impl 
 
 /// Takes pairs of an index and a value, and returns the indexes of the `count` smallest values, smallest first.
 pub fn list_smallest(values: impl Iterator<Item = (usize, f32)>, count: usize) -> Vec<usize> {
-    let mut keys =
-        values.map(|(index, value)| (i64::from(get_sort_key(value)) << 32) | index as i64).collect();
+    let mut keys = values.map(|(index, value)| pack_sort_key(value, index)).collect();
     keep_smallest(&mut keys, count, |&key| key);
     keys.into_iter().map(|key| key as u32 as usize).collect()
 }

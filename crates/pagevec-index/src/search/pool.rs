@@ -161,6 +161,20 @@ impl Pool {
         }
     }
 
+    /// Restores the state of a new pool, but keeps the buffer.
+    pub fn clear(&mut self) {
+        self.rows.clear();
+        self.last_copies.clear();
+        self.sorted_count = 0;
+        self.max_bound = f32::INFINITY;
+        self.is_padded = false;
+    }
+
+    /// Returns whether a row has been inserted since the last call of a method that sorts.
+    pub fn has_new_rows(&self) -> bool {
+        self.sorted_count < self.rows.len()
+    }
+
     #[inline]
     pub fn insert_row(&mut self, key: RowKey, estimate: RowEstimate) {
         let last_copy =
@@ -172,12 +186,15 @@ impl Pool {
 
     /// Returns all rows, nearest first.
     pub fn sort_rows(&mut self) -> &mut [PoolRow] {
-        if self.sorted_count < self.rows.len() {
+        if self.has_new_rows() {
             let get_key =
                 |row: &PoolRow| (get_sort_key(row.estimate.rank_distance), row.estimate.noise.rank, row.key);
-            self.rows[self.sorted_count..].sort_by_cached_key(get_key);
-            // The stable sort merges the two sorted halves.
-            self.rows.sort_by_key(get_key);
+            // Most scans add no row, or a few that are behind the others.
+            if !self.rows[self.sorted_count.saturating_sub(1)..].is_sorted_by_key(get_key) {
+                self.rows[self.sorted_count..].sort_by_cached_key(get_key);
+                // The stable sort merges the two sorted halves.
+                self.rows.sort_by_key(get_key);
+            }
             self.sorted_count = self.rows.len();
         }
         &mut self.rows

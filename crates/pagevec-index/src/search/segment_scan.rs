@@ -1,6 +1,6 @@
 //! Scans the codes of segments into a pool.
 
-use pagevec_vector::{Cpu, ScanLimit, Scanner};
+use pagevec_vector::{Cpu, Estimate, RotatedQuery, ScanLimit, Scanner, prefetch};
 
 use super::ScanQuery;
 use super::model::RowCells;
@@ -10,14 +10,57 @@ use super::ties::CopyNoise;
 use crate::format::QuantizedRows;
 use crate::{BasisId, FormatError, Segment, SegmentData};
 
-/// The quantized query for the basis and the origin of the last segment, which the next one usually shares.
-pub(super) type CachedScanner = Option<(Option<BasisId>, Vec<f32>, Scanner)>;
+/// What the scans of one query keep from segment to segment. New buffers would be cache misses.
+#[derive(Default)]
+pub(super) struct ScanCache {
+    /// The query in the basis of the last segment.
+    rotated: Option<(Option<BasisId>, RotatedQuery)>,
+    /// The query relative to `origin`, which is that of the last segment.
+    scanner: Option<Scanner>,
+    origin: Vec<f32>,
+    estimates: Vec<Estimate>,
+}
+
+impl ScanCache {
+    fn prepare_scanner(&mut self, query: &ScanQuery, segment: &Segment) -> Result<(), FormatError> {
+        let rotated = match &mut self.rotated {
+            Some((basis_id, _)) if *basis_id == segment.basis_id && self.origin == *segment.origin => {
+                return Ok(());
+            }
+            Some((basis_id, rotated)) if *basis_id == segment.basis_id => rotated,
+            entry => {
+                let rotated = query.rotated.get_query(segment.basis_id, &segment.page)?;
+                &mut entry.insert((segment.basis_id, rotated.into_owned())).1
+            }
+        };
+        self.origin.clone_from(&segment.origin);
+        if let Some(scanner) = &mut self.scanner {
+            scanner.set_query(rotated, &segment.origin);
+        } else {
+            let scanner = Scanner::new(rotated, &segment.origin, Cpu::detect());
+            self.scanner = Some(match query.parameters.is_exhaustive {
+                true => scanner.with_worst_case_bias(query.parameters.candidate_error_multiple),
+                false => scanner,
+            });
+        }
+        Ok(())
+    }
+}
+
+/// Starts loading what every traversal of `segment` reads first.
+pub(super) fn prefetch_segment(segment: &Segment) {
+    prefetch(&segment.origin);
+    prefetch(&segment.group_offsets);
+    segment.groups.prefetch_cells(0..segment.groups.len());
+    segment.codes.prefetch_allocation();
+}
 
 /// The scan of one segment.
 pub(super) struct SegmentScan<'a> {
     pub query: &'a ScanQuery,
     pub segment: &'a Segment,
     pub scanner: &'a mut Scanner,
+    estimates: &'a mut Vec<Estimate>,
     pub selection: RowSelection<'a>,
     /// The source in the keys of the rows.
     pub source: u32,
@@ -32,24 +75,18 @@ impl<'a> SegmentScan<'a> {
         query: &'a ScanQuery,
         (source, data): (u32, &'a SegmentData),
         pool: &'a mut Pool,
-        cache: &'a mut CachedScanner,
+        cache: &'a mut ScanCache,
     ) -> Result<Self, FormatError> {
         let (segment, selection) = (&*data.segment, RowSelection::new(query, data)?);
-        cache.take_if(|(basis_id, origin, _)| {
-            *basis_id != segment.basis_id || origin[..] != segment.origin[..]
-        });
-        let (_, _, scanner) = match cache {
-            Some(entry) => entry,
-            None => {
-                cache.insert((segment.basis_id, segment.origin.to_vec(), create_scanner(query, segment)?))
-            }
-        };
+        cache.prepare_scanner(query, segment)?;
+        let scanner = cache.scanner.as_mut().expect("the scanner is prepared");
         let has_dimension = segment.codes.get_dimension() == scanner.get_dimension();
         FormatError::ensure(has_dimension, &segment.page, "the segment and the query differ in dimension")?;
         Ok(Self {
             query,
             segment,
             scanner,
+            estimates: &mut cache.estimates,
             selection,
             source,
             refinement: None,
@@ -60,14 +97,14 @@ impl<'a> SegmentScan<'a> {
 
     /// Adds the near rows of `blocks` to the pool. A traversal passes the `cells` of each block.
     pub fn scan_blocks(&mut self, blocks: &[u32], cells: &[RowCells]) {
-        let (query, segment, pool, mut estimates) = (self.query, self.segment, &mut *self.pool, Vec::new());
+        let Self { query, segment, pool, .. } = self;
         pool.prune_rows(query.get_width());
         let limit = ScanLimit {
             squared_distance: pool.max_bound,
             error_multiple: query.parameters.candidate_error_multiple,
         };
-        self.scanner.scan_blocks(&segment.codes, blocks, limit, &mut self.selection, &mut estimates);
-        for mut row in estimates {
+        self.scanner.scan_blocks(&segment.codes, blocks, limit, &mut self.selection, self.estimates);
+        for mut row in self.estimates.drain(..) {
             if let Some((quantized_rows, rotated)) = self.refinement {
                 quantized_rows.refine_estimate(rotated, &mut row);
             }
@@ -98,13 +135,4 @@ impl<'a> SegmentScan<'a> {
         self.scan_blocks(&blocks, &[]);
         Ok(())
     }
-}
-
-fn create_scanner(query: &ScanQuery, segment: &Segment) -> Result<Scanner, FormatError> {
-    let rotated = query.rotated.get_query(segment.basis_id, &segment.page)?;
-    let scanner = Scanner::new(&rotated, &segment.origin, Cpu::detect());
-    Ok(match query.parameters.is_exhaustive {
-        true => scanner.with_worst_case_bias(query.parameters.candidate_error_multiple),
-        false => scanner,
-    })
 }

@@ -1,25 +1,33 @@
 //! The owner's side of a search: runs tasks on segments.
 
+use pagevec_vector::prefetch;
+
+use super::block_frontier::BlockFrontier;
 use super::match_scan::{compute_match_statistics, scan_few_matches};
 use super::pool::{Pool, RowEstimate};
 use super::protocol::{Candidate, StepReply, TaskReply, TraversalStep, Work};
-use super::segment_scan::SegmentScan;
+use super::segment_scan::{ScanCache, SegmentScan, prefetch_segment};
 use super::segment_traversal::SegmentTraversal;
 use super::{ScanQuery, ScanReply, SegmentTask};
-use crate::{FormatError, ResolvedFilter, SegmentData};
+use crate::{FormatError, ResolvedFilter, Segment, SegmentData};
 
 /// Runs each task on its segment. The result of a task does not depend on the other tasks.
 pub fn execute_scan(
     query: &ScanQuery,
     tasks: &[(SegmentTask, SegmentData)],
 ) -> Result<ScanReply, FormatError> {
-    let mut scanner = None;
-    let execute = |(task, data): &(SegmentTask, SegmentData)| {
-        let mut pool = Pool::new(&query.parameters);
-        let mut scan = SegmentScan::new(query, (task.run_index, data), &mut pool, &mut scanner)?;
+    let mut cache = ScanCache::default();
+    let mut pool = Pool::new(&query.parameters);
+    let mut frontier = BlockFrontier::default();
+    let execute = |(index, (task, data)): (usize, &(SegmentTask, SegmentData))| {
+        let mut later_segments = tasks[index + 1..].iter().map(|(_, data)| &*data.segment);
+        later_segments.next().inspect(|segment| prefetch_segment(segment));
+        later_segments.next().inspect(|segment| prefetch(std::slice::from_ref::<Segment>(segment)));
+        pool.clear();
+        let mut scan = SegmentScan::new(query, (task.run_index, data), &mut pool, &mut cache)?;
         let steps = match &task.work {
             _ if scan.selection.filter.as_ref().is_some_and(ResolvedFilter::matches_nothing) => Vec::new(),
-            Work::Traverse(steps) => traverse_segment(&mut scan, steps)?,
+            Work::Traverse(steps) => traverse_segment(&mut scan, &mut frontier, steps)?,
             Work::ScanAll => {
                 scan.scan_all_blocks();
                 (0..query.steps.len()).map(|step| collect_step(&mut scan, step)).collect()
@@ -37,10 +45,14 @@ pub fn execute_scan(
             sign_scan_row_count: scan.sign_scan_row_count,
         })
     };
-    Ok(ScanReply { tasks: tasks.iter().map(execute).collect::<Result<_, _>>()? })
+    Ok(ScanReply { tasks: tasks.iter().enumerate().map(execute).collect::<Result<_, _>>()? })
 }
 
-fn traverse_segment(scan: &mut SegmentScan, steps: &[TraversalStep]) -> Result<Vec<StepReply>, FormatError> {
+fn traverse_segment(
+    scan: &mut SegmentScan,
+    frontier: &mut BlockFrontier,
+    steps: &[TraversalStep],
+) -> Result<Vec<StepReply>, FormatError> {
     let (query, indexes) = (scan.query, steps.iter().map(|step| step.index));
     let are_valid = indexes.clone().chain([query.steps.len()]).is_sorted_by(|left, right| left < right);
     FormatError::ensure(are_valid, &scan.segment.page, "a task names a step that its query does not have")?;
@@ -54,7 +66,7 @@ fn traverse_segment(scan: &mut SegmentScan, steps: &[TraversalStep]) -> Result<V
         };
         return Ok(steps.iter().map(run_step).collect());
     }
-    let mut traversal = SegmentTraversal::new(scan, steps);
+    let mut traversal = SegmentTraversal::new(scan, frontier, steps);
     let run_step = |step: &TraversalStep| {
         guides.insert_rows(traversal.scan, step.index);
         let statistics = Some(traversal.run_step(step));

@@ -9,6 +9,7 @@
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
+use super::MAX_BAND_COUNT;
 use super::rotation::{BAND_DIMENSION, get_rotated_dimension};
 use crate::PodVec;
 
@@ -115,19 +116,27 @@ impl BitAllocation {
     }
 
     /// Returns each band's fraction of the variance that the allocation was fitted to, unless the band has no plane.
-    pub fn compute_spectrum(&self, band_count: usize) -> Vec<Option<f32>> {
+    pub fn compute_spectrum(&self, band_count: usize) -> [Option<f32>; MAX_BAND_COUNT] {
         let compute_variance = |band: usize| {
             let planes = self.planes.iter().chain(&self.removed_planes);
             let mut planes = planes.filter(|plane| usize::from(plane.band) == band);
             let step = f32::from(planes.next()?.step) / FIRST_STEPS.get(1 + planes.count())? / self.norm;
             Some(BAND_DIMENSION as f32 * step * step)
         };
-        let variances: Vec<Option<f32>> = (0..band_count).map(compute_variance).collect();
+        let mut variances = [None; MAX_BAND_COUNT];
+        (0..band_count).for_each(|band| variances[band] = compute_variance(band));
         let coded_sum: f32 = variances.iter().flatten().sum();
+        for variance in &mut variances[..band_count] {
+            *variance = variance.filter(|value| value.is_normal()).map(|value| value / coded_sum.max(1.0));
+        }
         variances
-            .into_iter()
-            .map(|value| Some(value.filter(|value| value.is_normal())? / coded_sum.max(1.0)))
-            .collect()
+    }
+
+    /// Like `clone_from`, which the derived implementation does with new buffers.
+    pub fn copy_from(&mut self, other: &Self) {
+        self.planes.0.clone_from(&other.planes);
+        self.norm = other.norm;
+        self.removed_planes.clone_from(&other.removed_planes);
     }
 
     /// Returns the allocation for bands with these `variances`, which sum to 1, and the plane counts of its levels.

@@ -336,6 +336,12 @@ impl CentroidTable {
         count
     }
 
+    /// Starts loading the first batch of the cells at `indexes`.
+    #[inline]
+    pub fn prefetch_cells(&self, mut indexes: impl Iterator<Item = usize>) {
+        self.prefetch_batch(&mut indexes, &mut [0; LANE_COUNT]);
+    }
+
     /// Returns the number of rows of cell `index`.
     #[inline]
     pub fn get_row_count(&self, index: usize) -> u32 {

@@ -59,8 +59,11 @@ pub(super) struct Estimator {
     /// The standard error includes this fraction of the largest possible bias.
     pub bias_fraction: f32,
     band_norms: Vec<f32>,
-    /// What the remaining fields were prepared for: the allocation, the planes of the first pass and the levels.
-    prepared: (BitAllocation, usize, usize),
+    /// The number of planes of the first pass and the last level for which the remaining fields were prepared.
+    prepared_levels: Option<(usize, usize)>,
+    allocation: BitAllocation,
+    /// The query's coordinates for the planes of the first pass, times their weights.
+    weighted_query: QuantizedQuery,
     /// The bands in which the query may have a larger share of its energy than the rows, with those two shares.
     heavy_bands: Vec<(usize, f32, Option<f32>)>,
     /// The lookup tables of the first pass.
@@ -77,11 +80,13 @@ impl Estimator {
     pub fn new(query: QuantizedQuery, errors: QueryErrors, is_local: bool, bias_fraction: f32) -> Self {
         Self {
             band_norms: list_band_norms(&query.centered).collect(),
+            weighted_query: QuantizedQuery::create_empty(query.cpu),
             query,
             errors,
             is_local,
             bias_fraction,
-            prepared: Default::default(),
+            prepared_levels: None,
+            allocation: BitAllocation::default(),
             heavy_bands: Vec::new(),
             tables: Vec::new(),
             planes: Vec::new(),
@@ -90,37 +95,48 @@ impl Estimator {
         }
     }
 
+    /// Replaces the query with `rotated - origin`, and keeps the buffers.
+    pub fn set_query(&mut self, rotated: &[f32], origin: &[f32]) {
+        self.query.set_vector(rotated, origin);
+        self.band_norms.clear();
+        self.band_norms.extend(list_band_norms(&self.query.centered));
+        self.prepared_levels = None;
+    }
+
     /// Builds the tables for `allocation` of `codes`, unless it has them.
     pub fn prepare_allocation(&mut self, codes: &BlockCodes, allocation: &BitAllocation) {
         let (first_pass_plane_count, last_level) = (codes.levels[0].plane_count, codes.levels.len() - 1);
-        if (&self.prepared.0, self.prepared.1, self.prepared.2)
-            == (allocation, first_pass_plane_count, last_level)
-        {
+        let levels = Some((first_pass_plane_count, last_level));
+        if self.prepared_levels == levels && self.allocation == *allocation {
             return;
         }
-        self.prepared = (allocation.clone(), first_pass_plane_count, last_level);
+        self.prepared_levels = levels;
+        self.allocation.copy_from(allocation);
         let bands = self.query.centered.as_chunks::<BAND_DIMENSION>().0;
         // The fallback allocation says nothing about the spectrum of its rows.
         let is_fitted = codes.fallback_allocation.as_ref().is_some_and(|fallback| fallback != allocation);
-        let row_shares = allocation.compute_spectrum(if is_fitted { bands.len() } else { 0 });
+        let fitted_band_count = if is_fitted { bands.len() } else { 0 };
+        let row_shares = allocation.compute_spectrum(fitted_band_count);
         // An excess in the first band only makes near rows seem nearer.
-        self.heavy_bands = (1..row_shares.len())
+        let heavy_bands = (1..fitted_band_count)
             .map(|band| (band, self.band_norms[band] / self.query.squared_norm, row_shares[band]))
             .filter(|&(_, query_share, row_share)| {
                 query_share > SPECTRAL_BIAS_TERMS[0].0 * row_share.unwrap_or(0.0)
-            })
-            .collect();
-        let mut inputs = Vec::with_capacity(first_pass_plane_count * BAND_DIMENSION);
+            });
+        self.heavy_bands.clear();
+        self.heavy_bands.extend(heavy_bands);
+        let weighted = &mut self.weighted_query;
+        weighted.centered.clear();
         for plane in &allocation.planes[..first_pass_plane_count] {
             let weight = f32::from(plane.weights[0]);
-            inputs.extend(bands[usize::from(plane.band)].iter().map(|value| value * weight));
+            weighted.centered.extend(bands[usize::from(plane.band)].iter().map(|value| value * weight));
         }
-        let weighted = QuantizedQuery::new(&inputs, &[], self.query.cpu);
-        self.tables = weighted.build_tables();
+        weighted.quantize_centered(&[]);
+        weighted.build_tables(&mut self.tables);
         let planes = allocation.planes.iter();
-        self.planes = planes
-            .map(|plane| WeightedBand { band: plane.band, weight: plane.weights[last_level] })
-            .collect();
+        self.planes.clear();
+        self.planes
+            .extend(planes.map(|plane| WeightedBand { band: plane.band, weight: plane.weights[last_level] }));
         self.weighted_sum = self
             .planes
             .iter()
@@ -142,8 +158,10 @@ impl Estimator {
             let rounding_variance = step * step * step_count + compaction_variance * code_norm;
             LevelTerms { step, rounding_variance, max_code_norm: (3.0 * code_norm).sqrt() }
         };
-        self.levels =
-            [create_terms(0, weighted.step, inputs.len()), create_terms(last_level, self.query.step, 0)];
+        self.levels = [
+            create_terms(0, weighted.step, weighted.values.len()),
+            create_terms(last_level, self.query.step, 0),
+        ];
     }
 
     /// Returns the bias of `<q, y>` per unit of `|q|`, for a row that points along the query. A row has one factor for
@@ -152,7 +170,7 @@ impl Estimator {
     #[inline(always)]
     fn compute_spectral_bias(&self, errors: &[BandError], tolerance: f32) -> f32 {
         let compute_bias = |&(band, query_share, row_share): &(usize, f32, Option<f32>)| {
-            let code_norm = self.prepared.0.norm;
+            let code_norm = self.allocation.norm;
             // In a band without planes, the error is the residual itself.
             let row_share = row_share.unwrap_or_else(|| {
                 BAND_DIMENSION as f32 * errors[band].get_variance() / (code_norm * code_norm)

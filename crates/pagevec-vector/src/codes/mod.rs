@@ -226,6 +226,14 @@ impl BlockCodes {
         header.first_row..header.first_row + header.row_count
     }
 
+    /// Starts loading what a scan reads before its first block.
+    pub fn prefetch_allocation(&self) {
+        for allocation in std::iter::once(&self.allocation).chain(&self.fallback_allocation) {
+            prefetch(&allocation.planes);
+        }
+        prefetch(&self.levels);
+    }
+
     /// Returns the block of `row`.
     pub fn find_block(&self, row: u32) -> usize {
         self.blocks.partition_point(|block| block.first_row <= row).saturating_sub(1)

@@ -28,19 +28,38 @@ pub struct QuantizedQuery {
 impl QuantizedQuery {
     /// Quantizes `rotated - origin`. An empty `origin` stands for zero.
     pub fn new(rotated: &[f32], origin: &[f32], cpu: Cpu) -> Self {
-        let mut centered = rotated.to_vec();
-        let mut values = vec![0i8; rotated.len()];
-        let mut band_sums = [0; MAX_BAND_COUNT];
-        let step = cpu.vectorize(
+        let mut query = Self::create_empty(cpu);
+        query.set_vector(rotated, origin);
+        query
+    }
+
+    pub(super) fn create_empty(cpu: Cpu) -> Self {
+        let band_sums = [0; MAX_BAND_COUNT];
+        Self { centered: Vec::new(), squared_norm: 0.0, values: Vec::new(), band_sums, step: 0.0, cpu }
+    }
+
+    /// Like [`Self::new`], in the existing buffers.
+    pub(super) fn set_vector(&mut self, rotated: &[f32], origin: &[f32]) {
+        rotated.clone_into(&mut self.centered);
+        self.quantize_centered(origin);
+    }
+
+    /// Subtracts `origin` from `centered`, and derives the other fields from it.
+    pub(super) fn quantize_centered(&mut self, origin: &[f32]) {
+        self.values.resize(self.centered.len(), 0);
+        let centered = &mut self.centered[..];
+        let values = &mut self.values[..];
+        let band_sums = &mut self.band_sums;
+        self.step = self.cpu.vectorize(
             #[inline(always)]
-            || {
+            move || {
                 centered.iter_mut().zip(origin).for_each(|(value, origin)| *value -= origin);
                 // Non-negative floats order like their bits, and an integer maximum vectorizes.
-                let maximum = centered.iter().map(|value| value.abs().to_bits()).max().unwrap_or(0);
+                let maximum = centered.iter().map(|value| value.abs().to_bits()).fold(0, u32::max);
                 let step = (f32::from_bits(maximum) / MAX_VALUE).max(f32::MIN_POSITIVE);
                 let inverse_step = 1.0 / step;
-                for (value, centered) in values.iter_mut().zip(&centered) {
-                    *value = round_to_integer(centered * inverse_step).clamp(-126, 126) as i8;
+                for (value, centered) in values.iter_mut().zip(centered) {
+                    *value = round_to_integer(*centered * inverse_step).clamp(-126, 126) as i8;
                 }
                 for (sum, band) in band_sums.iter_mut().zip(values.as_chunks::<BAND_DIMENSION>().0) {
                     *sum = band.iter().map(|&value| i16::from(value)).sum();
@@ -48,19 +67,12 @@ impl QuantizedQuery {
                 step
             },
         );
-        Self {
-            squared_norm: compute_dot_product(&centered, &centered),
-            centered,
-            values,
-            band_sums,
-            step,
-            cpu,
-        }
+        self.squared_norm = compute_dot_product(&self.centered, &self.centered);
     }
 
-    /// Returns the lookup tables for sign bits: for every 32 dimensions, the tables of the four low nibbles
+    /// Replaces `tables` with the lookup tables for sign bits: for every 32 dimensions, the tables of the four low nibbles
     /// and then those of the four high nibbles, 16 entries each.
-    pub(super) fn build_tables(&self) -> Vec<[u8; TABLE_BYTES_PER_WORD]> {
+    pub(super) fn build_tables(&self, tables: &mut Vec<[u8; TABLE_BYTES_PER_WORD]>) {
         const SIGNS: [[i16; 16]; 4] = {
             let mut signs = [[0; 16]; 4];
             let mut index = 0;
@@ -71,25 +83,26 @@ impl QuantizedQuery {
             signs
         };
         let (words, _) = self.values.as_chunks::<32>();
-        let mut tables = vec![[0; TABLE_BYTES_PER_WORD]; words.len()];
+        tables.resize(words.len(), [0; TABLE_BYTES_PER_WORD]);
         self.cpu.vectorize(
             #[inline(always)]
-            || {
-                for (word, table) in words.iter().zip(&mut tables) {
-                    let mut sums = [[0i16; 16]; 8];
+            move || {
+                for (word, table) in words.iter().zip(tables) {
                     for (nibble, values) in word.as_chunks::<4>().0.iter().enumerate() {
-                        sums[nibble % 2 * 4 + nibble / 2] = std::array::from_fn(|entry| {
-                            (0..4).map(|bit| SIGNS[bit][entry] * i16::from(values[bit])).sum()
-                        });
-                    }
-                    for (entry, sum) in table.iter_mut().zip(std::hint::black_box(&sums).as_flattened()) {
+                        let mut sums = [0i16; 16];
+                        // Opaque to the optimizer, which otherwise vectorizes across the tables with many shuffles.
+                        for (signs, &value) in SIGNS.iter().zip(std::hint::black_box(values)) {
+                            sums.iter_mut()
+                                .zip(signs)
+                                .for_each(|(sum, sign)| *sum += sign * i16::from(value));
+                        }
                         // Rounds half away from zero, so that the rounding errors have no bias.
-                        *entry = (((sum + 4 + (sum >> 15)) >> 3) + TABLE_BIAS as i16) as u8;
+                        table.as_chunks_mut::<16>().0[nibble % 2 * 4 + nibble / 2] =
+                            sums.map(|sum| (((sum + 4 + (sum >> 15)) >> 3) + TABLE_BIAS as i16) as u8);
                     }
                 }
             },
         );
-        tables
     }
 }
 

@@ -95,13 +95,15 @@ impl CompactQuery {
     }
 
     pub fn decode(&self) -> RotatedQuery {
-        let mut values = Vec::with_capacity(4 * self.groups.len());
-        for (groups, step) in self.groups.chunks(BAND_DIMENSION / 4).zip(self.steps.iter()) {
-            for &[a, b, c, d, e] in groups {
+        let mut values = vec![0.0; 4 * self.groups.len().min(self.steps.len() * BAND_DIMENSION / 4)];
+        let bands = values.chunks_mut(BAND_DIMENSION).zip(self.groups.chunks(BAND_DIMENSION / 4));
+        for ((values, groups), step) in bands.zip(self.steps.iter()) {
+            for (values, &[a, b, c, d, e]) in values.as_chunks_mut::<4>().0.iter_mut().zip(groups) {
                 let bits = u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]);
-                let codes = [0, 1, 2, 3]
-                    .map(|index| (bits >> (index * COMPACT_BITS)) as i32 & ((1 << COMPACT_BITS) - 1));
-                values.extend(codes.map(|code| (code - MAX_COMPACT_MAGNITUDE) as f32 * step));
+                for (index, value) in values.iter_mut().enumerate() {
+                    let code = (bits >> (index * COMPACT_BITS)) as i32 & ((1 << COMPACT_BITS) - 1);
+                    *value = (code - MAX_COMPACT_MAGNITUDE) as f32 * step;
+                }
             }
         }
         RotatedQuery { values: PodVec(values), errors: self.errors }

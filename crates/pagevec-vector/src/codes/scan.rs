@@ -135,11 +135,19 @@ pub struct Scanner {
 impl Scanner {
     /// Prepares `query` for codes whose rows were centered on `origin`, which is empty for zero.
     pub fn new(query: &RotatedQuery, origin: &[f32], cpu: crate::Cpu) -> Self {
-        let (quantized, mut errors) = (QuantizedQuery::new(query.get_values(), origin, cpu), query.errors);
+        let estimator = Estimator::new(QuantizedQuery::create_empty(cpu), query.errors, false, 0.0);
+        let mut scanner = Self::from_estimator(estimator);
+        scanner.set_query(query, origin);
+        scanner
+    }
+
+    /// Like [`Self::new`], but keeps the buffers and the [bias](Self::with_worst_case_bias).
+    pub fn set_query(&mut self, query: &RotatedQuery, origin: &[f32]) {
+        self.estimator.set_query(query.get_values(), origin);
+        self.estimator.errors = query.errors;
         if !origin.is_empty() {
-            errors.displacement += ROUNDING_ERROR * quantized.squared_norm.sqrt();
+            self.estimator.errors.displacement += ROUNDING_ERROR * self.estimator.query.squared_norm.sqrt();
         }
-        Self::from_estimator(Estimator::new(quantized, errors, false, 0.0))
     }
 
     /// Includes the error that no rotation randomizes, from a query whose correlation with a row differs between
