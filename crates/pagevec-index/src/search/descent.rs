@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use pagevec_vector::TILE_ROW_COUNT;
+use pagevec_vector::{CellBatch, TILE_ROW_COUNT, prefetch};
 
 use super::math::{list_smallest, remove_indexes};
 use super::model::{compute_routing_distance, is_tight};
@@ -17,6 +17,8 @@ use crate::{FormatError, SegmentPruner};
 const MIN_EXPANDED_RUN_COUNT: usize = 128;
 /// A row equal to the query is in one of this many nearest regions or above them, and there in one of as many segments.
 pub(super) const PROBE_COUNT: usize = 2;
+/// How many runs or segments ahead their centroids are prefetched.
+const PREFETCH_COUNT: usize = 4;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Role {
@@ -104,7 +106,19 @@ impl<'a> Descent<'a> {
             nearest.iter().map(|segment| segment.1).fold(self.max_segment_distance, f32::max);
         nearest
             .extend(self.remaining_segments.extract_if(.., |(key, _)| self.covering_runs.contains(&key.0)));
-        nearest.iter().for_each(|&(key, _)| self.measure_groups(key));
+        let runs = self.index.get_runs();
+        for &((run_index, segment_index), _) in &nearest {
+            let run = &runs[run_index as usize];
+            prefetch(&run.get_segments()[segment_index as usize..][..1]);
+            prefetch(&run.segment_offsets[segment_index as usize..][..2]);
+        }
+        for (rank, &(key, _)) in nearest.iter().enumerate() {
+            if let Some(&((run_index, segment_index), _)) = nearest.get(rank + PREFETCH_COUNT) {
+                let run = &runs[run_index as usize];
+                run.groups.prefetch_cells(get_offset_range(&run.segment_offsets, segment_index as usize));
+            }
+            self.measure_groups(key);
+        }
         !nearest.is_empty()
     }
 
@@ -131,8 +145,14 @@ impl<'a> Descent<'a> {
         }
         runs.retain(|run| !self.covering_runs.contains(run));
         runs.extend(self.covering_runs.iter().filter(|_| is_first));
-        for run_index in runs {
-            let run = &self.index.get_runs()[run_index as usize];
+        let tops = self.index.get_runs();
+        runs.iter().for_each(|&run_index| prefetch(std::slice::from_ref(&*tops[run_index as usize])));
+        for (rank, &run_index) in runs.iter().enumerate() {
+            if let Some(&later_index) = runs.get(rank + PREFETCH_COUNT) {
+                let cells = &tops[later_index as usize].cells;
+                cells.prefetch_cells(1..cells.len());
+            }
+            let run = &tops[run_index as usize];
             if !self.pruner.may_match_run(run) {
                 continue;
             }
@@ -156,20 +176,28 @@ impl<'a> Descent<'a> {
         let row_count = run.get_segments()[key.1 as usize].row_count as f32;
         let group_stride = compute_group_stride(groups.len(), self.selectivity * row_count);
         let groups = groups.step_by(group_stride);
-        self.group_radii.extend(groups.clone().map(|group| run.groups.get_radius(group)));
-        let mut min_centroid_distance = f32::INFINITY;
-        run.groups.measure_cells(
+        let mut min_centroid_distances = [f32::INFINITY; CellBatch::LENGTH];
+        run.groups.measure_batches(
             &self.nearest_runs.query.queries.center_query(run),
-            groups.clone(),
+            groups,
             #[inline(always)]
-            |cell| (compute_routing_distance(cell), cell.squared_distance - cell.error, is_tight(cell)),
-            |group, (distance, centroid_distance, is_tight)| {
-                // Otherwise thousands of copies would outrank the groups behind them.
-                let max_row_count = if is_tight { TILE_ROW_COUNT as u32 } else { u32::MAX };
-                self.group_row_counts
-                    .push(run.groups.get_row_count(group).min(max_row_count) as f32 * group_stride as f32);
-                self.group_distances.push(distance);
-                min_centroid_distance = min_centroid_distance.min(centroid_distance);
+            |groups, batch| {
+                let length = self.group_distances.len() + groups.len();
+                self.group_distances.extend(batch.convert_cells(compute_routing_distance));
+                self.group_distances.truncate(length);
+                self.group_radii.extend(batch.convert_cells(|cell| cell.radius));
+                self.group_radii.truncate(length);
+                self.group_row_counts.extend(groups.iter().zip(batch.convert_cells(is_tight)).map(
+                    |(&group, is_tight)| {
+                        // Otherwise thousands of copies would outrank the groups behind them.
+                        let max_row_count = if is_tight { TILE_ROW_COUNT as u32 } else { u32::MAX };
+                        run.groups.get_row_count(group).min(max_row_count) as f32 * group_stride as f32
+                    },
+                ));
+                let centroid_distances = batch.convert_cells(|cell| cell.squared_distance - cell.error);
+                for (minimum, distance) in min_centroid_distances.iter_mut().zip(centroid_distances) {
+                    *minimum = minimum.min(distance);
+                }
             },
         );
         self.segments.push(ExpandedSegment {
@@ -177,7 +205,7 @@ impl<'a> Descent<'a> {
             groups: start..self.group_distances.len(),
             group_stride,
             row_count,
-            min_centroid_distance,
+            min_centroid_distance: min_centroid_distances.into_iter().fold(f32::INFINITY, f32::min),
             fraction: 0.0,
             role: Role::Unvisited,
         });

@@ -5,6 +5,7 @@
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::kernels::prefetch;
 use super::rotation::{BAND_DIMENSION, MAX_DIMENSION, Rotation, get_rotated_dimension};
 use crate::{
     Cpu, Metric, PodVec, compute_dot_product, compute_squared_distance, normalize_vector, sum_terms,
@@ -127,6 +128,12 @@ impl Basis {
                 }
                 for axis in first_axis..dimension.min(first_axis + 16) {
                     let entries = &matrix[axis * chunk_count + chunk];
+                    // The matrix has usually left the cache when the next query arrives.
+                    if ROW_COUNT == 1
+                        && let Some(later_entries) = matrix.get((axis + 16) * chunk_count + chunk)
+                    {
+                        prefetch(later_entries);
+                    }
                     let mut values = [0.0; ROW_COUNT];
                     for row in 0..ROW_COUNT {
                         values[row] = rows[row * dimension + axis];

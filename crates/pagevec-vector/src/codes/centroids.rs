@@ -101,6 +101,9 @@ pub struct CellBatch {
 }
 
 impl CellBatch {
+    /// The number of cells.
+    pub const LENGTH: usize = LANE_COUNT;
+
     /// Applies `convert` to each cell. It is vectorized if it is marked `#[inline(always)]`.
     #[inline(always)]
     pub fn convert_cells<T: Copy + Default>(&self, convert: impl Fn(CellDistance) -> T) -> [T; LANE_COUNT] {
