@@ -1,9 +1,10 @@
 //! Applies the filter and the deletes to a scan, and counts the near rows that they exclude.
 
 use std::cell::OnceCell;
+use std::ops::Range;
 use std::sync::Arc;
 
-use pagevec_vector::{RowSelector, iterate_set_bits};
+use pagevec_vector::{RowSelector, TILE_ROW_COUNT, iterate_set_bits};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,9 @@ use crate::{FormatError, IdColumn, ResolvedFilter, SegmentData};
 
 /// With more matches, testing blocks on demand costs less than listing them.
 const MIN_BLOCKS_PER_LISTED_MATCH: usize = 4;
+
+/// Matches are dense in a group if each of its two sampled blocks has this many.
+const MIN_DENSE_MATCH_COUNT: u32 = 2;
 
 /// What the scans so far tell about a query, and about the rows that it must pass over.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -106,6 +110,18 @@ impl<'a> RowSelection<'a> {
         filter.matches_any_row(rows.start as usize..rows.end as usize)
     }
 
+    /// Returns whether a sample suggests that nearly all of `blocks` have a match. Testing each would then load more bytes
+    /// than their centroids have, and reject few.
+    pub fn has_dense_matches(&self, blocks: Range<usize>) -> bool {
+        let Some(filter) = &self.filter else { return true };
+        let is_dense = |block: usize| {
+            let rows = self.data.segment.codes.get_block_rows(block);
+            let matches = filter.evaluate_word(rows.start as usize, rows.len().min(TILE_ROW_COUNT));
+            matches.count_ones() >= MIN_DENSE_MATCH_COUNT
+        };
+        blocks.len() > 2 && is_dense(blocks.start) && is_dense(blocks.start + blocks.len() / 2)
+    }
+
     /// Returns the ascending blocks with a match and the number of matches, if there is a filter that at most
     /// `max_match_count` rows match.
     pub fn list_matching_blocks(&self, max_match_count: usize) -> Option<(Vec<u32>, usize)> {
@@ -163,6 +179,13 @@ fn list_set_bits(mask: u64) -> impl Iterator<Item = u32> {
 }
 
 impl RowSelector for &mut RowSelection<'_> {
+    #[inline]
+    fn prefetch_rows(&self, rows: Range<u32>) {
+        if let Some(filter) = &self.filter {
+            filter.prefetch_rows(rows.start as usize..rows.end as usize);
+        }
+    }
+
     #[inline]
     fn select_rows(&mut self, first_row: u32, row_count: u32) -> u64 {
         let evaluate = |filter: &ResolvedFilter| filter.evaluate_word(first_row as usize, row_count as usize);

@@ -1,5 +1,7 @@
 //! Estimates distances from the codes.
 
+use std::ops::Range;
+
 use super::BlockCodes;
 use super::estimator::Estimator;
 use super::kernels::{
@@ -18,6 +20,8 @@ const MIN_FIRST_PASS_MARGIN: f32 = 1.15;
 const BLOCK_ERROR_MULTIPLE: f32 = 6.0;
 /// How many tiles ahead the scan prefetches.
 const PREFETCH_TILE_COUNT: usize = 2;
+/// How many blocks ahead it prefetches the inputs of its [`RowSelector`].
+const PREFETCH_SELECTION_BLOCK_COUNT: usize = 4;
 /// A tile is *sparse* if it has at least this many rows per selected row. A cache line holds a word of 16 rows.
 const MIN_SPARSE_ROW_RATIO: u32 = 32;
 
@@ -38,6 +42,9 @@ pub struct Estimate {
 
 /// Chooses the rows of a scan by masks of up to 64 rows, whose bit 0 is `first_row`.
 pub trait RowSelector {
+    /// Starts loading what [`Self::select_rows`] will read for `rows`.
+    fn prefetch_rows(&self, _rows: Range<u32>) {}
+
     /// Returns the rows to scan.
     fn select_rows(&mut self, first_row: u32, row_count: u32) -> u64;
 
@@ -194,6 +201,9 @@ impl Scanner {
         tiles.reserve(2 * blocks.len());
         blocks.iter().for_each(|&block| prefetch(&codes.blocks[block as usize..][..1]));
         for (block_index, &block) in (0..).zip(blocks) {
+            if let Some(&later_block) = blocks.get(block_index as usize + PREFETCH_SELECTION_BLOCK_COUNT) {
+                selector.prefetch_rows(codes.get_block_rows(later_block as usize));
+            }
             let rows = codes.get_block_rows(block as usize);
             for first_row in rows.clone().step_by(TILE_ROW_COUNT) {
                 let row_count = (rows.end - first_row).min(TILE_ROW_COUNT as u32);

@@ -102,6 +102,11 @@ impl PackedIntegers {
         self.base.wrapping_add(match_width!(self, values => widen_value(values[index]), _ => 0))
     }
 
+    /// Starts loading the values in `range`.
+    pub fn prefetch_range(&self, range: Range<usize>) {
+        match_width!(self, values => prefetch(&values[range]), _ => {});
+    }
+
     /// The wrapping sum of the values in `range`.
     pub fn sum_range(&self, range: Range<usize>) -> u64 {
         let sum = self.base.wrapping_mul(range.len() as u64);

@@ -66,6 +66,10 @@ impl<'a> ScalarTest<'a> {
         self.column.index?.find_candidates(&self.ranges)
     }
 
+    pub fn prefetch_rows(&self, rows: Range<usize>) {
+        self.column.values.prefetch_range(rows);
+    }
+
     /// Tests 1 to 64 rows.
     #[inline]
     pub fn match_rows(&self, rows: Range<usize>) -> u64 {

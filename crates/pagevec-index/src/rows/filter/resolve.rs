@@ -254,6 +254,17 @@ impl<'a> Node<'a> {
         }
     }
 
+    fn prefetch_rows(&self, rows: Range<usize>) {
+        match self {
+            Self::And(children) | Self::Or(children) => {
+                children.iter().for_each(|child| child.prefetch_rows(rows.clone()))
+            }
+            Self::Not(child) => child.prefetch_rows(rows),
+            Self::Scalar(test) => test.prefetch_rows(rows),
+            _ => {}
+        }
+    }
+
     fn evaluate_word(&self, rows: Range<usize>) -> u64 {
         let all_rows = fill_low_bits(rows.len());
         match self {
@@ -348,6 +359,11 @@ impl ResolvedFilter<'_> {
                 .step_by(64)
                 .any(|first_row| node.evaluate_word(first_row..rows.end.min(first_row + 64)) != 0),
         }
+    }
+
+    /// Starts loading the scalar columns that an evaluation of `rows` reads.
+    pub fn prefetch_rows(&self, rows: Range<usize>) {
+        self.0.prefetch_rows(rows);
     }
 
     /// Evaluates at most 64 rows. Bit `i` of the result is set if row `first_row + i` matches.
