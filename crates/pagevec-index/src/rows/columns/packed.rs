@@ -2,14 +2,17 @@
 
 use std::ops::Range;
 
+use bytemuck::Pod;
 use pagevec_vector::{Cpu, PodVec, prefetch};
 use serde::{Deserialize, Serialize};
 
 use super::set::NumberSet;
 use super::{collect_mask, fill_low_bits, iterate_set_bits};
 
-/// How many mask words ahead [`PackedIntegers::retain_range`] prefetches values.
-const PREFETCH_WORD_COUNT: usize = 12;
+/// The values are divided into *lines* of this size, which is that of a cache line.
+pub const LINE_BYTES: usize = 64;
+/// How many lines ahead [`PackedIntegers::retain_range`] prefetches values.
+const PREFETCH_LINE_COUNT: usize = 48;
 
 /// Unsigned integers, stored as differences from their minimum in 0, 1, 2, 4 or 8 bytes each. Whole machine
 /// widths cost a little more memory than bit packing, but are compared in place by vector instructions.
@@ -42,13 +45,16 @@ macro_rules! match_width {
 }
 
 trait Width: Copy + Ord + Into<u64> + TryFrom<u64> {
+    /// Has one bit for each value of a line.
+    type LineMask: Pod + Into<u64> + TryFrom<u64>;
     const MAX: Self;
     fn subtract_wrapping(self, other: Self) -> Self;
 }
 
 macro_rules! implement_width {
-    ($($integer:ty),+) => {$(
+    ($($integer:ty => $line_mask:ty),+) => {$(
         impl Width for $integer {
+            type LineMask = $line_mask;
             const MAX: Self = <$integer>::MAX;
             fn subtract_wrapping(self, other: Self) -> Self {
                 self.wrapping_sub(other)
@@ -56,7 +62,7 @@ macro_rules! implement_width {
         }
     )+};
 }
-implement_width!(u8, u16, u32, u64);
+implement_width!(u8 => u64, u16 => u32, u32 => u16, u64 => u8);
 
 impl PackedIntegers {
     pub fn new(values: &[u64]) -> Self {
@@ -176,25 +182,32 @@ fn create_range_predicate<T: Width>(low: u64, high: u64) -> Option<impl Fn(&T) -
     Some(move |value: &T| value.subtract_wrapping(low) <= span)
 }
 
+/// Reads only the lines of which `words` has a row.
 fn retain_differences<T: Width>(values: &[T], words: &mut [u64], low: u64, high: u64) {
     let Some(is_in_range) = create_range_predicate(low, high) else { return words.fill(0) };
-    let (chunks, remainder) = values.as_chunks::<64>();
-    if let Some(word) = words.get_mut(chunks.len()) {
-        *word &= collect_mask(remainder.iter().map(is_in_range));
+    let line_length = LINE_BYTES / size_of::<T>();
+    let word_count = values.len() / 64;
+    if let Some(word) = words.get_mut(word_count) {
+        *word &= collect_mask(values[64 * word_count..].iter().map(is_in_range));
     }
+    let word_count = word_count.min(words.len());
+    let masks: &mut [T::LineMask] = bytemuck::cast_slice_mut(&mut words[..word_count]);
     Cpu::detect().vectorize(
         #[inline(always)]
         move || {
-            let mut indexes = Vec::with_capacity(words.len());
-            for (group, words) in words[..words.len().min(chunks.len())].chunks(64).enumerate() {
-                let nonzero_words = collect_mask(words.iter().map(|&word| word != 0));
-                indexes.extend(iterate_set_bits(nonzero_words).map(|offset| 64 * group + offset));
+            let mut lines = Vec::with_capacity(masks.len());
+            for (group, masks) in masks.chunks(64).enumerate() {
+                let nonzero_masks = collect_mask(masks.iter().map(|&mask| mask.into() != 0));
+                lines.extend(iterate_set_bits(nonzero_masks).map(|offset| (64 * group + offset) as u32));
             }
-            for (rank, &index) in indexes.iter().enumerate() {
-                if let Some(&later_index) = indexes.get(rank + PREFETCH_WORD_COUNT) {
-                    prefetch(&chunks[later_index]);
+            for (rank, &line) in lines.iter().enumerate() {
+                if let Some(&later_line) = lines.get(rank + PREFETCH_LINE_COUNT) {
+                    prefetch(&values[later_line as usize * line_length..][..1]);
                 }
-                words[index] &= collect_mask(chunks[index].iter().map(is_in_range));
+                let line_values = &values[line as usize * line_length..][..LINE_BYTES / size_of::<T>()];
+                let mask = &mut masks[line as usize];
+                let matches = (*mask).into() & collect_mask(line_values.iter().map(is_in_range));
+                *mask = matches.try_into().unwrap_or(*mask);
             }
         },
     );

@@ -1,17 +1,20 @@
-//! A lossy inverted index from ranges of a column's values to *words*: the aligned groups of 64 rows that hold them.
+//! A lossy inverted index from ranges of a column's values to the [lines](LINE_BYTES) of the column that hold them.
 //! It is derived when a column is decoded, and takes about one byte per row at most. See `journal/filter-matches.md`.
 
 use std::ops::RangeInclusive;
 
-use super::{PackedIntegers, RowMask};
+use super::packed::LINE_BYTES;
+use super::{PackedIntegers, RowMask, fill_low_bits};
 
 /// A shorter column is scanned in a few microseconds.
 const MIN_ROW_COUNT: usize = 16_384;
-/// A bucket ends once it has one row per this many words, so that nearly all gaps between its words fit a byte.
-const WORDS_PER_BUCKET_ROW: usize = 32;
+/// A bucket ends once it has one row per this many lines, so that nearly all gaps between its lines fit a byte.
+const LINES_PER_BUCKET_ROW: usize = 64;
+/// A search tests fewer rows itself than a list of more than one in this many rows would read.
+const ROWS_PER_LISTED_ROW: usize = 32;
 /// Bounds the share of the memory that the bucket headers take.
 const MIN_BUCKET_ROW_COUNT: usize = 64;
-/// This gap advances by its value and lists no word.
+/// This gap advances by its value and lists no line.
 const SKIP_GAP: u8 = u8::MAX;
 
 /// A value's *prefix* is the top 16 bits of its difference from `base`. A *bucket* is a range of prefixes.
@@ -23,8 +26,10 @@ pub struct RangeIndex {
     first_prefixes: Vec<u16>,
     /// The totals of the preceding buckets, for each bucket and for the end.
     offsets: Vec<BucketOffsets>,
-    /// For each bucket, the differences between its ascending words. One with more rows than there are words has none.
+    /// For each bucket, the differences between its ascending lines. One above `max_listed_row_count` has none.
     gaps: Vec<u8>,
+    line_row_count: usize,
+    max_listed_row_count: usize,
     word_count: usize,
 }
 
@@ -42,7 +47,10 @@ impl RangeIndex {
         }
         let (prefixes, shift) = values.compute_prefixes();
         let word_count = values.len().div_ceil(64);
-        let bucket_row_count = (word_count / WORDS_PER_BUCKET_ROW).max(MIN_BUCKET_ROW_COUNT) as u32;
+        let line_row_count = LINE_BYTES / (values.get_memory_bytes() / values.len());
+        let line_count = values.len().div_ceil(line_row_count);
+        let max_listed_row_count = line_count.min(values.len() / ROWS_PER_LISTED_ROW);
+        let bucket_row_count = (line_count / LINES_PER_BUCKET_ROW).max(MIN_BUCKET_ROW_COUNT) as u32;
         let mut histogram = vec![0u32; 1 << u16::BITS];
         prefixes.iter().for_each(|&prefix| histogram[usize::from(prefix)] += 1);
 
@@ -61,25 +69,34 @@ impl RangeIndex {
         let bucket_by_prefix: Vec<u16> = histogram.into_iter().enumerate().map(assign_bucket).collect();
 
         // A counting sort, which leaves each cursor at the end of its bucket.
-        let mut words = vec![0u32; values.len()];
+        let mut lines = vec![0u32; values.len()];
         for (row, &prefix) in prefixes.iter().enumerate() {
             let cursor = &mut cursors[usize::from(bucket_by_prefix[usize::from(prefix)])];
-            words[*cursor as usize] = row as u32 / 64;
+            lines[*cursor as usize] = row as u32 >> line_row_count.ilog2();
             *cursor += 1;
         }
         let mut offsets = Vec::with_capacity(cursors.len() + 1);
         let mut gaps = Vec::new();
         offsets.push(BucketOffsets::default());
         for (bucket, &end) in cursors.iter().enumerate() {
-            let bucket_words = &words[offsets[bucket].row_count as usize..end as usize];
-            if bucket_words.len() <= word_count {
-                encode_gaps(bucket_words, &mut gaps);
+            let bucket_lines = &lines[offsets[bucket].row_count as usize..end as usize];
+            if bucket_lines.len() <= max_listed_row_count {
+                encode_gaps(bucket_lines, &mut gaps);
             }
             offsets.push(BucketOffsets { row_count: end, gap_count: gaps.len() as u32 });
         }
         first_prefixes.shrink_to_fit();
         gaps.shrink_to_fit();
-        Some(Self { base: values.get_min(), shift, first_prefixes, offsets, gaps, word_count })
+        Some(Self {
+            base: values.get_min(),
+            shift,
+            first_prefixes,
+            offsets,
+            gaps,
+            line_row_count,
+            max_listed_row_count,
+            word_count,
+        })
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -92,18 +109,19 @@ impl RangeIndex {
         offsets.map(|offsets| (offsets[offsets.len() - 1].row_count - offsets[0].row_count) as usize).sum()
     }
 
-    /// Returns a mask of whole words that includes every row whose value is in one of the non-empty `ranges`.
-    /// Returns `None` if there are more candidate rows than words.
+    /// Returns a mask of whole lines that includes every row whose value is in one of the non-empty `ranges`.
+    /// Returns `None` if there are too many candidate rows.
     pub fn find_candidates(&self, ranges: &[RangeInclusive<u64>]) -> Option<RowMask> {
-        if self.count_candidate_rows(ranges) > self.word_count {
+        if self.count_candidate_rows(ranges) > self.max_listed_row_count {
             return None;
         }
         let mut words = vec![0; self.word_count];
+        let line_mask = fill_low_bits(self.line_row_count);
         for [start, end] in ranges.iter().flat_map(|range| self.find_offsets(range).array_windows()) {
-            let mut word = 0;
+            let mut row = 0;
             for &gap in &self.gaps[start.gap_count as usize..end.gap_count as usize] {
-                word += usize::from(gap);
-                words[word] |= if gap == SKIP_GAP { 0 } else { u64::MAX };
+                row += usize::from(gap) * self.line_row_count;
+                words[row / 64] |= if gap == SKIP_GAP { 0 } else { line_mask << (row % 64) };
             }
         }
         Some(RowMask { words })
@@ -119,14 +137,14 @@ impl RangeIndex {
     }
 }
 
-fn encode_gaps(sorted_words: &[u32], gaps: &mut Vec<u8>) {
-    let mut previous_word = 0;
-    for &word in sorted_words {
-        while word - previous_word >= u32::from(SKIP_GAP) {
+fn encode_gaps(sorted_lines: &[u32], gaps: &mut Vec<u8>) {
+    let mut previous_line = 0;
+    for &line in sorted_lines {
+        while line - previous_line >= u32::from(SKIP_GAP) {
             gaps.push(SKIP_GAP);
-            previous_word += u32::from(SKIP_GAP);
+            previous_line += u32::from(SKIP_GAP);
         }
-        gaps.push((word - previous_word) as u8);
-        previous_word = word;
+        gaps.push((line - previous_line) as u8);
+        previous_line = line;
     }
 }
