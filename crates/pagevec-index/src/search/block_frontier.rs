@@ -29,8 +29,9 @@ pub(super) struct BlockFrontier {
     enclosure_ratios: Vec<f32>,
     /// The total weight of the edges into each block, until [`Self::take_best`] replaces it with the score.
     scores: Vec<f32>,
-    /// A buffer for the indexes that [`Self::take_best`] selects.
+    /// Buffers of [`Self::take_best`].
     selected_indexes: Vec<usize>,
+    sort_keys: Vec<i64>,
     pub reached_count: usize,
     /// The reached blocks without a match.
     pub rejected_count: usize,
@@ -157,8 +158,12 @@ impl BlockFrontier {
             },
         );
         if best.len() > count {
-            best.select_nth_unstable_by_key(count, |&index| pack_sort_key(-self.scores[index], index));
-            best.truncate(count);
+            let keys = best.iter().map(|&index| pack_sort_key(-self.scores[index], index));
+            self.sort_keys.clear();
+            self.sort_keys.extend(keys);
+            let (best_keys, ..) = self.sort_keys.select_nth_unstable(count);
+            best.clear();
+            best.extend(best_keys.iter().map(|&key| key as u32 as usize));
             best.sort_unstable();
         }
         let describe_block = |&index: &usize| ScoredBlock {

@@ -17,6 +17,8 @@ const MIN_BLOCKS_PER_LISTED_MATCH: usize = 4;
 
 /// Matches are dense in a group if each of its two sampled blocks has this many.
 const MIN_DENSE_MATCH_COUNT: u32 = 2;
+/// How far ahead the columns are prefetched while consecutive blocks are tested.
+const PREFETCH_ROW_COUNT: usize = 256;
 
 /// What the scans so far tell about a query, and about the rows that it must pass over.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -108,6 +110,19 @@ impl<'a> RowSelection<'a> {
         }
         let rows = self.data.segment.codes.get_block_rows(block);
         filter.matches_any_row(rows.start as usize..rows.end as usize)
+    }
+
+    /// Like [`Self::has_match`], for a caller that tests the following blocks too.
+    #[inline(always)]
+    pub fn test_next_block(&self, block: usize) -> bool {
+        if let Some(filter) = self.filter.as_ref().filter(|filter| !filter.is_materialized()) {
+            let codes = &self.data.segment.codes;
+            let rows = codes.get_block_rows(block);
+            let shift_row =
+                |row: u32| (row as usize + PREFETCH_ROW_COUNT).min(codes.get_row_count() as usize);
+            filter.prefetch_rows(shift_row(rows.start)..shift_row(rows.end));
+        }
+        self.has_match(block)
     }
 
     /// Returns whether a sample suggests that nearly all of `blocks` have a match. Testing each would then load more bytes

@@ -200,10 +200,10 @@ fn retain_differences<T: Width>(values: &[T], words: &mut [u64], low: u64, high:
                 let nonzero_masks = collect_mask(masks.iter().map(|&mask| mask.into() != 0));
                 lines.extend(iterate_set_bits(nonzero_masks).map(|offset| (64 * group + offset) as u32));
             }
+            let prefetch_line = |&line: &u32| prefetch(&values[line as usize * line_length..][..1]);
+            lines.iter().take(PREFETCH_LINE_COUNT).for_each(prefetch_line);
             for (rank, &line) in lines.iter().enumerate() {
-                if let Some(&later_line) = lines.get(rank + PREFETCH_LINE_COUNT) {
-                    prefetch(&values[later_line as usize * line_length..][..1]);
-                }
+                lines.get(rank + PREFETCH_LINE_COUNT).into_iter().for_each(prefetch_line);
                 let line_values = &values[line as usize * line_length..][..LINE_BYTES / size_of::<T>()];
                 let mask = &mut masks[line as usize];
                 let matches = (*mask).into() & collect_mask(line_values.iter().map(is_in_range));
