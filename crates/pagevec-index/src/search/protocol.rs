@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use pagevec_vector::PodVec;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::pool::{Boundary, PoolRow, RowEstimate};
 use super::row_selection::ScanStatistics;
@@ -11,6 +12,9 @@ use super::{LogMask, RotatedQueries, ScanFilter, SearchParameters, SegmentKey};
 use crate::format::Addresses;
 use crate::rows::IdHash;
 use crate::{Extent, Filter, FormatError, PageLister, PageStage, RowId, Segment, SegmentData};
+
+/// One value for each step of a task. A default query has one step, which then needs no allocation.
+pub(super) type StepList<T> = SmallVec<[T; 1]>;
 
 /// What all tasks of one stage share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,7 +85,7 @@ pub struct SegmentTask {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Work {
     /// Traverses the segment's blocks in these consecutive steps.
-    Traverse(Vec<TraversalStep>),
+    Traverse(StepList<TraversalStep>),
     /// Scans every block.
     ScanAll,
     /// Estimates the distances of these positions, in ascending order.
@@ -148,7 +152,7 @@ impl Candidate {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct TaskReply {
     pub key: SegmentKey,
-    pub steps: Vec<StepReply>,
+    pub steps: StepList<StepReply>,
     pub scanned_code_count: u64,
     pub sign_scan_row_count: u64,
 }

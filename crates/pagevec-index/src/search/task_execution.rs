@@ -1,11 +1,12 @@
 //! The owner's side of a search: runs tasks on segments.
 
 use pagevec_vector::prefetch;
+use smallvec::smallvec;
 
 use super::block_frontier::BlockFrontier;
 use super::match_scan::{compute_match_statistics, scan_few_matches};
 use super::pool::{Pool, RowEstimate};
-use super::protocol::{Candidate, StepReply, TaskReply, TraversalStep, Work};
+use super::protocol::{Candidate, StepList, StepReply, TaskReply, TraversalStep, Work};
 use super::segment_scan::{ScanCache, SegmentScan, prefetch_segment};
 use super::segment_traversal::SegmentTraversal;
 use super::{ScanQuery, ScanReply, SegmentTask};
@@ -26,15 +27,17 @@ pub fn execute_scan(
         pool.clear();
         let mut scan = SegmentScan::new(query, (task.run_index, data), &mut pool, &mut cache)?;
         let steps = match &task.work {
-            _ if scan.selection.filter.as_ref().is_some_and(ResolvedFilter::matches_nothing) => Vec::new(),
+            _ if scan.selection.filter.as_ref().is_some_and(ResolvedFilter::matches_nothing) => {
+                StepList::new()
+            }
             Work::Traverse(steps) => traverse_segment(&mut scan, &mut frontier, steps)?,
             Work::ScanAll => {
                 scan.scan_all_blocks();
                 (0..query.steps.len()).map(|step| collect_step(&mut scan, step)).collect()
             }
-            Work::ScanFrom(position) => vec![scan_from_position(&mut scan, *position)?],
+            Work::ScanFrom(position) => smallvec![scan_from_position(&mut scan, *position)?],
             Work::Estimate(positions) => {
-                scan.scan_positions(positions).map(|()| vec![collect_step(&mut scan, 0)])?
+                scan.scan_positions(positions).map(|()| smallvec![collect_step(&mut scan, 0)])?
             }
         };
         let scanned_code_count = scan.selection.statistics.scanned_row_count;
@@ -52,7 +55,7 @@ fn traverse_segment(
     scan: &mut SegmentScan,
     frontier: &mut BlockFrontier,
     steps: &[TraversalStep],
-) -> Result<Vec<StepReply>, FormatError> {
+) -> Result<StepList<StepReply>, FormatError> {
     let (query, indexes) = (scan.query, steps.iter().map(|step| step.index));
     let are_valid = indexes.clone().chain([query.steps.len()]).is_sorted_by(|left, right| left < right);
     FormatError::ensure(are_valid, &scan.segment.page, "a task names a step that its query does not have")?;

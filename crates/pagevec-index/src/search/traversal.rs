@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 use super::boost::{compute_exclusion_excess, compute_extra_effort, find_probe_distance, is_truncated};
 use super::context::Context;
 use super::pool::{Pool, RowEstimate};
-use super::protocol::{StepReply, TraversalStep, Work};
+use super::protocol::{StepList, StepReply, TraversalStep, Work};
 use super::router::Router;
 use super::sign_scan::list_sign_scan_segments;
 use super::{ScanQuery, SearchBackend, SearchOutput, SegmentKey};
@@ -128,7 +128,7 @@ impl Traversal {
                 }
                 return Ok(());
             }
-            let mut tasks = BTreeMap::<SegmentKey, Vec<TraversalStep>>::new();
+            let mut tasks = BTreeMap::<SegmentKey, StepList<TraversalStep>>::new();
             visits.into_iter().for_each(|(key, step)| tasks.entry(key).or_default().push(step));
             let tasks = tasks.into_iter().map(|(key, steps)| (key, Work::Traverse(steps))).collect();
             let replies = context.run_stage(&query, tasks, &mut self.work).await?;
