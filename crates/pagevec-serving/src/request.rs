@@ -203,8 +203,10 @@ pub struct TextSearchRequest {
 pub struct LookupRequest {
     /// Condition on the rows.
     pub filter: Option<Filter>,
-    /// Maximum number of rows.
+    /// Maximum number of rows, including those that `offset` skips.
     pub limit: usize,
+    /// Leading rows to skip. Their records are not read.
+    pub offset: usize,
     /// The most significant one first.
     pub sort_keys: Vec<SortKey>,
     /// Applies before `limit`.

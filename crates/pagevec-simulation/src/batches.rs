@@ -39,6 +39,7 @@ impl Simulation {
             1 => ReadRequest::Lookup(LookupRequest {
                 filter,
                 limit,
+                offset: limit / 4,
                 sort_keys: vec![SortKey { attribute, is_descending: random.draw_bool(0.5) }],
                 group_limit,
                 descending: random.draw_bool(0.5),

@@ -62,7 +62,7 @@ fn look_up_rows(mut rows: Vec<&FoundRow>, request: &LookupRequest) -> Vec<FoundR
         });
     }
     apply_group_limit(&mut rows, request.group_limit.as_ref());
-    rows.into_iter().take(request.limit).cloned().collect()
+    rows.into_iter().take(request.limit).skip(request.offset).cloned().collect()
 }
 
 fn count_groups(rows: &[&FoundRow], request: &GroupCountRequest) -> Vec<GroupCount> {

@@ -160,6 +160,7 @@ fn draw_read(random: &Random) -> ReadRequest {
         2 | 3 => ReadRequest::Lookup(LookupRequest {
             filter,
             limit,
+            offset: limit / 4,
             sort_keys: draw_names(0)
                 .map(|attribute| SortKey { attribute, is_descending: random.draw_bool(0.5) })
                 .collect(),
@@ -369,6 +370,25 @@ async fn reads_by_an_attribute_succeed_with_thousands_of_distinct_patches() {
     let request = SearchRequest { filter, ..create_search(&[0.0; SHAPE.dimension], 10) };
     let search = ReadRequest::Search { request, offset: 0, group_limit: None };
     archive.read_checked(&[lookup, count_by_score(), search]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordered_page_reads_no_skipped_record() {
+    let archive = Archive::start(create_scored_rows(600), |_| {}).await;
+    let count_read_bytes = async |offset| {
+        let request = LookupRequest {
+            sort_keys: vec![SortKey { attribute: "score".to_owned(), is_descending: false }],
+            offset,
+            limit: offset + 1,
+            include_vector: true,
+            include_attributes: true,
+            ..LookupRequest::default()
+        };
+        archive.read_checked(&[ReadRequest::Lookup(request)]).await.statistics.store_read_bytes
+    };
+    let first_page_bytes = count_read_bytes(0).await;
+    assert!(count_read_bytes(500).await <= 2 * first_page_bytes);
+    assert_eq!(count_read_bytes(600).await, 0);
 }
 
 fn configure_small_pool(config: &mut NodeConfig) {

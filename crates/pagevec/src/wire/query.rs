@@ -109,8 +109,6 @@ impl Projection {
 #[derive(Debug)]
 pub struct ResultFormat {
     pub projection: Projection,
-    /// Leading rows of a lookup that the response omits.
-    pub offset: usize,
     pub labels: Labels,
 }
 
@@ -256,6 +254,7 @@ impl ParsedQuery {
                 ReadRequest::Lookup(LookupRequest {
                     filter,
                     limit,
+                    offset,
                     sort_keys,
                     group_limit,
                     descending,
@@ -264,7 +263,7 @@ impl ParsedQuery {
                 })
             }
         });
-        self.formats.push(ResultFormat { projection, offset, labels });
+        self.formats.push(ResultFormat { projection, labels });
         self.expected_metrics.extend(body.distance_metric.as_deref().map(parse_metric).transpose()?);
         Ok(())
     }

@@ -131,11 +131,11 @@ pub enum QueryResult {
 impl QueryResult {
     pub fn new(
         result: ReadResult,
-        ResultFormat { projection, offset, labels }: ResultFormat,
+        ResultFormat { projection, labels }: ResultFormat,
     ) -> Result<Self, ApiError> {
         Ok(match result {
             ReadResult::Hits(hits) => Self::Rows(WireRows::new(hits, projection)),
-            ReadResult::Rows(rows) => Self::Rows(WireRows::new(rows.into_iter().skip(offset), projection)),
+            ReadResult::Rows(rows) => Self::Rows(WireRows::new(rows, projection)),
             ReadResult::Count(count) => {
                 Self::Aggregations(labels.count_labels.into_iter().map(|label| (label, count)).collect())
             }

@@ -35,12 +35,13 @@ impl QueryService {
         request: &LookupRequest,
         reads: &ReadSet,
     ) -> Result<LookupOutcome> {
-        let matches = if request.sort_keys.is_empty() && request.group_limit.is_none() {
+        let mut matches = if request.sort_keys.is_empty() && request.group_limit.is_none() {
             let mode = SelectMode::FirstById { limit: request.limit, descending: request.descending };
             self.select_rows(namespace, version, request.filter.clone(), mode).await?.matches
         } else {
             self.select_ordered_rows(namespace, version, request, reads).await?
         };
+        matches.drain(..request.offset.min(matches.len()));
         let needs_records = (request.include_vector || request.include_attributes) && !matches.is_empty();
         let rows = if needs_records {
             let mut batch = read_current_rows(&self.segment_client, version, reads, &matches).await?;
