@@ -139,7 +139,7 @@ impl RangeIndex {
 
 fn encode_gaps(sorted_lines: &[u32], gaps: &mut Vec<u8>) {
     let mut previous_line = 0;
-    for &line in sorted_lines {
+    for line in sorted_lines.chunk_by(u32::eq).map(|equal_lines| equal_lines[0]) {
         while line - previous_line >= u32::from(SKIP_GAP) {
             gaps.push(SKIP_GAP);
             previous_line += u32::from(SKIP_GAP);
