@@ -34,3 +34,48 @@ Change 1 was not measured alone. Change 4 gains only near 0.1%, and within the n
 **Limits.** Tiles are word-major, so a gathered row loads one cache line per 4-byte word: 16 times its size. Reaching memory
 bandwidth needs row-major codes. A conjunction of conditions that each match over 1.5% still scans one whole column. By the
 difference of columns 2 and 3, a scan of 2 MB takes about 75 µs, or 27 GB/s.
+
+## Dense filters, and an index of cache lines
+
+A date range that half of the rows match took four times the owner time of no filter. The traversal tested every reached block for a match,
+which loads 512 bytes of an 8-byte column to save a centroid of 216, and almost never rejects.
+
+1. A group counts as matching if two sampled blocks have two matches each. The scan prefetches the columns of its blocks.
+2. `RangeIndex` lists cache lines of the column instead of 64-row words, within the same 1.2 bytes per row.
+3. The search for clustered matches samples groups too, and tests of consecutive blocks prefetch. This one was not timed. Before it,
+   column tests were still 39% of the search at 10%.
+
+Owner CPU time per query in ms on 19.2 million rows. The variants ran at the same time, once, on a loaded machine. The second column includes
+the [shared buffers](centroid-ranking.md), which took 7 to 17% off an unfiltered search. Recall is equal.
+
+| Filter | Before | With 1 and 2 | Affected by |
+|---|---|---|---|
+| Date, 50% | 10.7 | 6.5 | 1 |
+| Date, 10% | 15.1 | 9.9 | 1 |
+| Date, 1% | 16.0 | 12.5 | 2 |
+| Date, 0.1% | 10.4 | 9.6 | 2 |
+| Date, 0.01% | 4.8 | 4.8 | 2 |
+| Date, 0.0001% | 2.3 | 2.9 | 2 |
+| Matter and date, 1% | 34 | 32 | |
+| Opposed, 1% | 85 | 75 | |
+
+## Rejected: an index of rows
+
+16-bit gaps between exact rows let a lookup skip the column, and a conjunction intersect two indexes. That takes 2.2 bytes per row and column, where
+the limit is 1.2: 4 GB more per indexed column and replica at 4 billion rows. An exact list within the limit could have only about 128 buckets, so a narrow range would read more of the
+column than it does now (calculated). `git log -p -- journal/row-index.patch` has the change.
+
+Owner time in ms, in three alternating runs, before the changes above. The unfiltered search does not use the index, so differences up to 25% are noise.
+
+| Filter | Words | Rows |
+|---|---|---|
+| None | 2.5-3.0 | 2.0-2.3 |
+| Date, 50% | 7.8-9.6 | 8.1-9.0 |
+| Date, 10% | 13.4-14.3 | 5.7-7.0 |
+| Date, 1% | 14.1-15.1 | 9.4-10.7 |
+| Date, 0.1% | 8.6-9.1 | 6.7-7.6 |
+| Date, 0.0001% | 2.0-2.1 | 0.8-1.2 |
+| Matter and date, 1% | 25-28 | 14-15 |
+| Opposed, 1% | 63-71 | 35-39 |
+
+It remains the faster design for conjunctions and for opposed filters.

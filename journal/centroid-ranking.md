@@ -1,0 +1,51 @@
+# CPU time of centroid ranking and of a task
+
+## Problem
+
+The target was 40% less CPU time per query on 8 nodes with 4.8M generated rows in 256 runs. **It was missed.** Centroid ranking came first,
+because it grows fastest with the rows: at 19.2M rows, owners rank 28,400 centroids to choose 76,000 codes.
+
+I expected the dot products to dominate the ranking. They were about a fifth of it. The traversal measured blocks a second time to find the
+enclosing ones, searched the whole frontier for each block that it removed, and gathered the edge weights block by block in every round.
+
+## Method
+
+The variants run at the same time on the same CPUs, at a load average of 60 to 180 on 32 cores. *Study* is `scale_study` on 19.2M rows.
+*Cluster* is the one above, with 4 threads per node, the `brief` store, and 400 Zipf queries/s. Figures are ratios of CPU time, one per round.
+Recall, reads and scanned codes are identical in the study.
+
+## Changes
+
+| Change, against the row before | Study, owners | Study, coordinator | Cluster |
+|---|---|---|---|
+| **`BlockFrontier`:** columns, an index per block, one measurement | 0.79, 0.86, 0.87; 0.72, 0.77, 0.79 | Unchanged code | 0.96, 0.95, 0.96 |
+| **Tasks share their buffers,** and prefetch the next segment | 0.83, 0.90, 0.93 | Unchanged code | Not measured alone |
+| **Routing prefetches** run tops, groups and the basis | Unchanged code | 0.80, 0.72, 0.72 | Not measured alone |
+| All three, against none | 0.60, 0.70, 0.74 | 0.65, 0.67, 0.68 | 0.90, 0.90, with the rejected change below |
+
+Short queries took 0.83 of the owners' time (one round). Storing a task's single step inline was not measured; its allocations were 0.5% of the cluster's profile.
+
+After the first change, ranking took about 20 ns per centroid of 216 bytes, or 11 GB/s, where the scan of codes reached 14 GB/s under the same load.
+A further gain needs fewer bytes. Ranking by the first band alone, and refining only the promising blocks, was not built.
+
+## Rejected: wide subqueries on the I/O thread
+
+Subqueries of over 32 tasks go to a compute thread, and rayon's idle threads then call `sched_yield`. Running the first slice of up to 96 tasks
+inline cut that from 4.2% of the cluster's profile to 1.3%. But with it, `snapshot_reads_keep_half_of_the_capacity_of_a_saturated_link`
+served 269 queries instead of 602, and p99 on a quiet machine was 114 to 130 ms, against 106 to 116 for `3e8d3a9`.
+`git log -p -- journal/wide-inline-subqueries.patch` has the change.
+
+## What remains
+
+The cluster's profile is flat. Its runs have 19,000 rows, so a query has 68 small tasks, and ranking was only an eighth of it.
+
+| Part, after the changes | Share |
+|---|---|
+| Code scans | 13% |
+| Sign scans | 7% |
+| Ranking, traversal, candidate pools, task setup | 16% |
+| Routing and rotation | 5% |
+| Allocator, outside those parts; no caller has over 0.3% | 6% |
+| Socket system calls | 7% |
+| Futexes, `epoll`, `sched_yield` | 6% |
+| HTTP, RPC, store client, reranking, other libraries | 40% |
