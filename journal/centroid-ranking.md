@@ -28,11 +28,24 @@ Short queries took 0.83 of the owners' time (one round). Storing a task's single
 After the first change, ranking took about 20 ns per centroid of 216 bytes, or 11 GB/s, where the scan of codes reached 14 GB/s under the same load.
 A further gain needs fewer bytes. Ranking by the first band alone, and refining only the promising blocks, was not built.
 
+## On a quiet machine
+
+The same cluster on five cores, in three alternating runs. The two comparisons ran on different machines. Recall was 0.984 to 0.991, with 5.5 reads per query.
+
+| Build | CPU ms per query | p99, ms | Short queries | A filter on 10% of the ids |
+|---|---|---|---|---|
+| `e096c7aa`, before these changes | 8.6, 9.0, 8.9 | 141, 151, 144 | 37, 29, 30 | 31, 25, 25 |
+| **With them,** and those for [dense filters](filter-matches.md) | 8.4, 8.0, 8.3 | 137, 121, 133 | 31, 26, 28 | 26, 23, 22 |
+| `3e8d3a9` | 8.4, 8.2, 7.7 | 112, 116, 106 | | |
+| With them and the rejected change, a few commits before `e096c7aa` | 8.3, 8.1, 8.0 | 130, 124, 114 | | |
+
+So the changes save 7%, and the result only equals `3e8d3a9`. That suggests that the commits in between cost about as much. It was not bisected.
+
 ## Rejected: wide subqueries on the I/O thread
 
 Subqueries of over 32 tasks go to a compute thread, and rayon's idle threads then call `sched_yield`. Running the first slice of up to 96 tasks
 inline cut that from 4.2% of the cluster's profile to 1.3%. But with it, `snapshot_reads_keep_half_of_the_capacity_of_a_saturated_link`
-served 269 queries instead of 602, and p99 on a quiet machine was 114 to 130 ms, against 106 to 116 for `3e8d3a9`.
+served 269 queries instead of 602, with timeouts. It passes without the change; why the link's overload control depends on it is unknown.
 `git log -p -- journal/wide-inline-subqueries.patch` has the change.
 
 ## What remains
