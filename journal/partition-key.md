@@ -76,8 +76,4 @@ At 4 billion rows that is 1,000 jobs for up to 3,300 leaves, and 40 indexers cou
 
 No conversion of more than tens of thousands of rows has been run.
 
-## Reads
-
-A filter that confines the key to a few values selects the root's runs and those whose paths admit one of the values. The search gets an
-`IndexView` of only those runs, without a graph, so its work does not depend on other regions. The graph covers only global runs.
-Within a run, `build_layout` must keep each key in scan blocks and storage blocks of its own; otherwise a small matter still costs a read per neighbor.
+[Reads of the partitioned layout](partitioned-reads.md) has the query side, and the measurements.

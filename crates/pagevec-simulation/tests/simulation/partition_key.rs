@@ -170,7 +170,10 @@ fn flush_follows_a_patched_row_that_moves_in_one_layout_only() {
         flush_write(&simulation, Write::from_deletes(0..9)).await;
         let compaction = compaction.await;
         let flush = intercept_upload(&simulation, true);
-        send_write(&simulation, Write::from_patch(0..200, NEW_SERIAL)).await;
+        // With an upsert, the flush stops in its build, before it has stored any overlay.
+        let mut upserts = simulation.generate_upserts(SHAPE, [200]).upserts;
+        upserts.values_mut().for_each(|row| row.group = 1);
+        send_write(&simulation, Write { upserts, ..Write::from_patch(0..200, NEW_SERIAL) }).await;
         let flush = flush.await;
         drop(compaction);
         simulation
