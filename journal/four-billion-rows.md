@@ -26,11 +26,11 @@ The pilot also showed that an indexer returns its memory after a build, from 12 
 | Training and partitioning, one pass for two levels | 5 | 50 to 80% | |
 | Builds | 24 | 78% | Two steps per indexer |
 | The last builds | 4 | 3% | Not examined. Probably leaves that needed a second pass |
-| Loading | 9 | 16%, then 4% | Half of the nodes loaded 16 GB each while most others loaded nothing, and then those followed. Each read about 100 MB/s. The cause is unknown |
+| Loading | 9 | 16%, then 4% | The leader kept at most 64 prefetch calls open, so 64, 64 and 4 nodes loaded in turn, 16 GB each at 100 MB/s. It now limits only the starts of these calls, which has not been remeasured |
 | Recall check | 1.5 | 5% | Later checks took 1 to 3 s |
 
 That is 187 core-hours of machine time per billion rows, against a goal of 100 and a prediction of 127. The hosts were busy for 101 of them: the indexers for 60, and the store for 17.
-**The wrong guess was that only CPU time counts.** In a third of the minutes, under a quarter of the cores worked. Parts from a shared queue, and loading on all nodes at once, would save about 10 minutes.
+**The wrong guess was that only CPU time counts.** In a third of the minutes, under a quarter of the cores worked. Parts from a shared queue would save about 4 minutes.
 
 ## Queries
 

@@ -4,20 +4,22 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::future::join_all;
 use pagevec_catalog::{ArtifactId, ManifestDelta};
 use pagevec_cluster::{BROADCAST_CONCURRENCY, Cluster, Member, MemberState, Role};
 use pagevec_error::Result;
 use pagevec_serving::state::Manifest;
 use pagevec_serving::{Derivation, LoadedIndex, LoadedVersion, Namespace, Prepare, VersionCache};
 use pagevec_storage::Environment;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 /// Limits a prefetch for which no other job waits.
 pub const BACKGROUND_PREFETCH_TIMEOUT: Duration = Duration::from_secs(3600);
 /// A node continues to load for this long after the leader has stopped waiting for it.
 const LATE_LOAD_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCONNECTION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A call counts toward `BROADCAST_CONCURRENCY` for this long, which suffices to send its request.
+const SEND_DURATION: Duration = Duration::from_secs(1);
 
 pub struct Prefetcher {
     pub cluster: Arc<Cluster>,
@@ -85,10 +87,52 @@ impl Prefetcher {
             };
             tokio::select! {
                 biased;
-                () = stream::iter(members).for_each_concurrent(BROADCAST_CONCURRENCY, prepare_member) => {}
+                () = join_long_calls(members.into_iter().map(prepare_member).collect()) => {}
                 () = expiration => {}
             }
         });
         receiver
+    }
+}
+
+/// Waits for all `calls`. Only their starts are limited, because a node answers after it has loaded for minutes.
+async fn join_long_calls(calls: Vec<impl Future<Output = ()>>) {
+    let start_permits = &Semaphore::new(BROADCAST_CONCURRENCY);
+    let run_call = |call| async move {
+        let mut call = pin!(call);
+        let permit = start_permits.acquire().await.expect("the semaphore is never closed");
+        if tokio::time::timeout(SEND_DURATION, &mut call).await.is_err() {
+            drop(permit);
+            call.await;
+        }
+    };
+    join_all(calls.into_iter().map(run_call)).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn all_nodes_of_a_large_fleet_load_concurrently() {
+        const NODE_COUNT: usize = 2 * BROADCAST_CONCURRENCY + 4;
+        let load_duration = Duration::from_secs(180);
+        let start_time = Instant::now();
+        let start_delays = RefCell::new(Vec::new());
+        let load_segments = |_| async {
+            start_delays.borrow_mut().push(start_time.elapsed());
+            tokio::time::sleep(load_duration).await;
+        };
+
+        join_long_calls((0..NODE_COUNT).map(load_segments).collect()).await;
+
+        let start_delays = start_delays.into_inner();
+        assert_eq!(start_delays.len(), NODE_COUNT);
+        assert_eq!(start_delays.iter().filter(|delay| delay.is_zero()).count(), BROADCAST_CONCURRENCY);
+        assert_eq!(start_time.elapsed(), load_duration + 2 * SEND_DURATION);
     }
 }
