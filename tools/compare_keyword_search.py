@@ -113,7 +113,7 @@ async def measure_queries(
 async def compare_systems(arguments: argparse.Namespace, cluster: Cluster, store_url: str) -> None:
     lines = (arguments.dataset / "base_texts.txt").read_text().splitlines()
     database = await connect_database(argparse.Namespace(endpoint=store_url))
-    if NAME not in await database.table_names():
+    if NAME not in (await database.list_tables()).tables:
         rows = create_rows(arguments, lines)
         import_rows(arguments, cluster, rows)
         table = await database.create_table(NAME, rows.drop_columns("vector"))
@@ -144,7 +144,7 @@ async def compare_systems(arguments: argparse.Namespace, cluster: Cluster, store
         await print_rows("Uncached terms", ["text"], draw_queries(lines, 400, 1, True), 2)
         queries = draw_queries(lines, arguments.query_count, 2, False)
         await table.prewarm_index("text_idx")
-        await print_rows("First repetition", [], queries, LOAD_CLIENT_COUNT)
+        await print_rows("First use", [], queries, LOAD_CLIENT_COUNT)
         for _, names in itertools.product(range(arguments.repeat_count), [[], ["text"]]):
             await print_rows("Warm", names, queries, LOAD_CLIENT_COUNT)
         answers = [[set(await search([], query)) for search in systems.values()] for query in queries[:100]]

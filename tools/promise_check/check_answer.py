@@ -6,7 +6,7 @@ import numpy as np
 
 from .grouping import count_groups, limit_rows, order_rows
 from .history import Event, Json, parse_id
-from .model import RowTable
+from .model import RowTable, find_required_matters
 from .text_model import is_keyword_ranking
 
 # Covers the rounding of a 32-term float32 sum, relative to max(1, distance).
@@ -83,12 +83,12 @@ def check_ranking(table: RowTable, event: Event, matches: np.ndarray, positions:
 
 
 def check_scores(
-    table: RowTable, snapshot: np.ndarray, event: Event, matches: np.ndarray, positions: np.ndarray
+    table: RowTable, counted: np.ndarray, event: Event, matches: np.ndarray, positions: np.ndarray
 ) -> Verdict:
-    """Like `check_ranking`, for a keyword search."""
+    """Like `check_ranking`, for a keyword search whose statistics cover the rows at `counted`."""
     request = event.request
     rows = event.response["rows"]
-    scores = table.compute_scores(request["rank_by"], table.select_rows(snapshot, None), matches)
+    scores = table.compute_scores(request["rank_by"], counted, matches)
     reported = [row["$dist"] for row in rows]
     if not np.allclose(reported, scores[positions], rtol=SCORE_TOLERANCE, atol=0):
         return Verdict(f"scores {reported} differ from {scores[positions].tolist()}")
@@ -133,5 +133,11 @@ def check_answer(table: RowTable, snapshot: np.ndarray, event: Event) -> Verdict
         if mismatch := find_field_mismatch(event, row, table.rows[index]):
             return Verdict(mismatch)
     if read_type == "keyword search":
-        return check_scores(table, snapshot, event, matches, positions)
+        matters = find_required_matters(request["filters"]) if "filters" in request else None
+        for has_key in table.partition_key_states:
+            key_filter = ["matter", "In", matters] if has_key and matters is not None else None
+            verdict = check_scores(table, table.select_rows(snapshot, key_filter), event, matches, positions)
+            if verdict.mismatch is None:
+                break
+        return verdict
     return check_ranking(table, event, matches, positions) if "search" in read_type else Verdict()

@@ -23,12 +23,27 @@ def match_value(value: Any, operation: str, operand: Any) -> bool:
     return operand in elements if operation == "Contains" else any(each in operand for each in elements)
 
 
+def find_required_matters(condition: list) -> list | None:
+    """Returns the values to which `condition` confines `matter`, if it does."""
+    if condition[:2] in (["matter", "Eq"], ["matter", "In"]):
+        return condition[2] if condition[1] == "In" else [condition[2]]
+    if condition[0] not in ("And", "Or"):
+        return None
+    lists = [values for operand in condition[1] if (values := find_required_matters(operand)) is not None]
+    if condition[0] == "And":
+        return min(lists, key=len, default=None)
+    return [value for values in lists for value in values] if len(lists) == len(condition[1]) else None
+
+
 class RowTable:
     """Every row that was sent or patched. A *snapshot* is an array from id to index in this table, or ABSENT."""
 
     def __init__(self, events: list[Event]) -> None:
         writes = [event for event in events if event.kind in ("write", "import")]
         self.is_cosine = all(event.request.get("distance_metric") != "euclidean_squared" for event in writes)
+        schemas = [event.request["schema"] for event in writes if "schema" in event.request]
+        # Whether `matter` is the partition key. Both can hold in turn, since a restore can remove a declaration.
+        self.partition_key_states = {isinstance(schema.get("matter"), dict) for schema in schemas} or {False}
         self.rows = [row for event in writes for row in event.request["upsert_rows"]]
         self.index_by_serial = {row["serial"]: index for index, row in enumerate(self.rows)}
         self.ids = np.array([parse_id(row["id"]) for row in self.rows])

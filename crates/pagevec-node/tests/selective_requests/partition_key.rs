@@ -4,10 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_index::{
-    AttributeSchema, Attributes, Filter, Operator, Patch, RowBatch, RowId, ScalarType, SearchRequest, Value,
-    WriteRequest,
+    AttributeSchema, Attributes, Filter, Operator, Patch, Ranking, RowBatch, RowId, ScalarType, SchemaUpdate,
+    SearchRequest, Value, WriteRequest,
 };
-use pagevec_node::{ErrorCode, LookupRequest, NodeConfig};
+use pagevec_node::{
+    ErrorCode, LookupRequest, NodeConfig, ReadQuota, ReadRequest, ReadResult, TextSearchRequest,
+};
+use serde_json::json;
 use tokio::time::sleep;
 
 use super::{Deployment, LOAD_DURATION, ROW_COUNT, SCOPE, create_vector};
@@ -125,6 +128,33 @@ async fn requests_for_few_keys_visit_only_the_segments_of_those_keys() {
         assert_eq!(ids, Vec::from_iter(indexes[..10].iter().map(|&index| RowId::from(index))));
         assert!(task_count <= max_task_count, "{task_count} tasks for a search");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keyword_search_of_a_key_visits_one_segment_twice_and_counts_only_its_rows() {
+    let deployment =
+        Deployment::start_empty(RowId::from, |config| config.indexer.max_run_row_count = 500).await;
+    let mut write = create_upsert(0..ROW_COUNT);
+    write.upserts.attributes.iter_mut().for_each(|attributes| attributes.insert("text", "lien".into()));
+    let schema = SchemaUpdate::from_json(&json!({"text": {"type": "string", "full_text_search": true}}));
+    write.schema.attributes.extend(schema.unwrap().attributes);
+    deployment.write_and_index(write).await;
+    let requests = [ReadRequest::TextSearch(TextSearchRequest {
+        ranking: Ranking::from_json(&json!(["text", "BM25", "lien"])).unwrap(),
+        filter: Some(select_key(7)),
+        top_k: 1,
+        offset: 0,
+        group_limit: None,
+        include_vector: false,
+        include_attributes: false,
+    })];
+    let quota = ReadQuota::default();
+    let (outcome, task_count) =
+        deployment.count_tasks(deployment.nodes[1].read_batch(&SCOPE, &requests, &quota)).await;
+    let Some(ReadResult::Hits(hits)) = outcome.unwrap().results.pop() else { unreachable!() };
+    assert_eq!(task_count, 2);
+    let key_row_count = (ROW_COUNT / 2 / KEY_COUNT) as f32;
+    assert!((hits[0].distance - (0.5 / (key_row_count + 0.5)).ln_1p()).abs() < 1e-7, "{hits:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use pagevec_error::Result;
 use pagevec_index::{
-    BestRows, Bm25Weights, Filter, Hit, RankedRow, Ranking, RankingOutput, RankingReply, RankingSelect,
-    RowLocation, SelectMatch, SelectMode, SelectQuery, SelectReply, ValueKey, retain_first_of_groups,
+    BestRows, Bm25Weights, Filter, Hit, Operator, RankedRow, Ranking, RankingOutput, RankingReply,
+    RankingSelect, RowLocation, Schema, SelectMatch, SelectMode, SelectQuery, SelectReply, Value, ValueKey,
+    retain_first_of_groups,
 };
 
 use super::ReadOutput;
@@ -36,8 +37,9 @@ impl VersionReader<'_> {
         request.group_limit.iter().try_for_each(|limit| limit.get_types(schema).map(drop))?;
 
         let _guard = state.lookups.lock_stage().await;
-        let mut search = TextSearch::new(self, ranking, version.select_runs(None));
-        search.compute_weights(None).await?;
+        let statistics_filter = filter.as_ref().and_then(|filter| select_partition_keys(schema, filter));
+        let mut search = TextSearch::new(self, ranking, version.select_runs(statistics_filter.as_ref()));
+        search.compute_weights(statistics_filter).await?;
         let rows = match &request.group_limit {
             Some(group_limit) => search.find_admitted_rows(filter, request.top_k, group_limit).await?,
             None => search.find_best_rows(filter, request.top_k).await?,
@@ -80,6 +82,20 @@ struct TextSearch<'a> {
 /// Returns the conjunction of `filters`.
 fn combine_filters(filters: [Option<Filter>; 2]) -> Option<Filter> {
     filters.into_iter().flatten().reduce(|left, right| Filter::And(vec![left, right]))
+}
+
+/// Returns the filter for all rows of the partition keys to which `filter` is confined, if it is. Statistics of other
+/// keys would cost a visit of their segments, and reveal their words.
+fn select_partition_keys(schema: &Schema, filter: &Filter) -> Option<Filter> {
+    let name = schema.get_partition_key()?;
+    let values = filter.find_required_values(name)?;
+    let is_listed = Filter::compare(
+        name,
+        Operator::In,
+        Value::Array(values.iter().flatten().copied().cloned().collect()),
+    );
+    let is_missing = Filter::Compare { attribute: name.to_owned(), operator: Operator::Eq, value: None };
+    Some(if values.contains(&None) { Filter::Or(vec![is_listed, is_missing]) } else { is_listed })
 }
 
 impl<'a> TextSearch<'a> {

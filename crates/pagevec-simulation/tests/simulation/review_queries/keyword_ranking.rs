@@ -1,6 +1,6 @@
 //! BM25 on rows whose words correlate with their vectors, so that the statistics of any one segment are misleading.
 
-use pagevec_index::Ranking;
+use pagevec_index::{AttributeSchema, Ranking, ScalarType};
 use pagevec_simulation::check_text_hits;
 use serde_json::{Value as Json, json};
 
@@ -77,15 +77,24 @@ impl Archive {
 
     async fn check_random_search(&self, random: &Random) -> usize {
         let rank_by = draw_ranking(random, 2);
-        let filter = random.choose(&[
-            Json::Null,
-            Json::Null,
-            json!(["matter", "Eq", 1]),
-            json!(["And", [["matter", "NotEq", 2], ["body", "ContainsAnyToken", "über1x0 дело4x1"]]]),
+        let create_filter = |json| Some(Filter::from_json(&json).unwrap());
+        let has_words = json!(["body", "ContainsAnyToken", "über1x0 дело4x1"]);
+        let in_matters = json!(["Or", [["matter", "In", [0, 3]], ["matter", "Eq", null]]]);
+        let in_matter = create_filter(json!(["matter", "Eq", 1]));
+        // Each filter with the condition to which it confines the matter.
+        let (mut filter, mut key_filter) = random.choose(&[
+            (None, None),
+            (None, None),
+            (in_matter.clone(), in_matter),
+            (create_filter(json!(["And", [["matter", "NotEq", 2], has_words]])), None),
+            (create_filter(json!(["And", [in_matters, has_words]])), create_filter(in_matters)),
         ]);
-        let mut filter = (!filter.is_null()).then(|| Filter::from_json(&filter).unwrap());
         let schema = self.nodes[0].describe_namespace(&SCOPE).await.unwrap().schema;
-        filter.iter_mut().for_each(|filter| schema.conform_filter(filter).unwrap());
+        key_filter.take_if(|_| schema.get_partition_key().is_none());
+        filter.iter_mut().chain(&mut key_filter).for_each(|filter| schema.conform_filter(filter).unwrap());
+        let counted_rows = Vec::from_iter(self.rows.values().filter(|row| {
+            key_filter.as_ref().is_none_or(|filter| filter.matches(&row.id, row.attributes.as_ref().unwrap()))
+        }));
         let top_k = random.choose(&[1, 10, 10, 100, 2000]);
         let group_limit = random.draw_bool(0.3).then(|| GroupLimit {
             attributes: ["document", "matter"][..1 + random.draw_index(2)]
@@ -101,13 +110,13 @@ impl Archive {
             ..create_request(&rank_by, top_k)
         };
         let hits = self.search_text(0, &request).await.unwrap();
-        check_text_hits(&Vec::from_iter(self.rows.values()), &rank_by, &request, &hits);
+        check_text_hits(&counted_rows, &rank_by, &request, &hits);
         assert_eq!(self.search_text(1, &request).await.unwrap(), hits);
         hits.len()
     }
 }
 
-async fn check_random_searches(seed: u64, create_id: fn(u64) -> RowId) {
+async fn check_random_searches(seed: u64, create_id: fn(u64) -> RowId, is_partition_key: bool) {
     let random = &Random::new(seed);
     let centers = Vec::from_iter((0..TOPIC_COUNT).map(|_| draw_vector(random, &[0.0; SHAPE.dimension], 1.0)));
     let draw_row = |number| FoundRow {
@@ -120,8 +129,10 @@ async fn check_random_searches(seed: u64, create_id: fn(u64) -> RowId) {
         // The replies of all runs then exceed one stage.
         config.segments.memory_pool = MemoryPoolConfig { min_bytes: 4 << 20, max_bytes: 4 << 20 };
     };
+    let mut schema = create_schema();
+    schema.attributes.insert("matter".into(), AttributeSchema { is_partition_key, ..ScalarType::Int.into() });
     let mut archive =
-        Archive::start_with_schema((0..ROW_COUNT).map(draw_row).collect(), create_schema(), configure).await;
+        Archive::start_with_schema((0..ROW_COUNT).map(draw_row).collect(), schema, configure).await;
     assert!(archive.nodes[0].describe_namespace(&SCOPE).await.unwrap().run_count >= 4);
     for round in 0..3 {
         let mut hit_count = 0;
@@ -132,9 +143,10 @@ async fn check_random_searches(seed: u64, create_id: fn(u64) -> RowId) {
         let draw_patch = |number| {
             let mut patch = Patch::default();
             let values = draw_texts(random, number % 2);
-            for name in
-                ["title", "body", "notes", "document", "matter"].into_iter().filter(|_| random.draw_bool(0.4))
-            {
+            // An unindexed patch of the partition key makes a search read the global layout.
+            let names =
+                ["title", "body", "notes", "document"].into_iter().chain((round > 0).then_some("matter"));
+            for name in names.filter(|_| random.draw_bool(0.4)) {
                 patch.set_attribute(name, values.get(name).cloned());
             }
             (create_id(number), patch)
@@ -162,12 +174,17 @@ async fn check_equal_scores_after_indexing(archive: Archive, random: &Random) {
 
 #[tokio::test(start_paused = true)]
 async fn searches_with_integer_ids_equal_the_model() {
-    check_random_searches(1, RowId::Integer).await;
+    check_random_searches(1, RowId::Integer, false).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn searches_with_ids_in_pages_equal_the_model() {
-    check_random_searches(2, |number| RowId::Text(format!("{:/>400}", number * 7919 % 1601))).await;
+    check_random_searches(2, |number| RowId::Text(format!("{:/>400}", number * 7919 % 1601)), false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_with_a_partition_key_equal_the_model() {
+    check_random_searches(3, RowId::Integer, true).await;
 }
 
 #[tokio::test(start_paused = true)]
