@@ -14,6 +14,10 @@ class PartsExceededMemory(Exception):
     pass
 
 
+class TextExceededMemory(Exception):
+    pass
+
+
 class RowsExceededCapacity(Exception):
     pass
 
@@ -86,3 +90,37 @@ def test_concurrent_import_commands_fit_the_memory_of_the_indexer(cluster, tmp_p
             command.wait()
     if max(reserved_sizes) > memory_mib << 20:
         raise PartsExceededMemory(f"the parts have reserved {max(reserved_sizes)} bytes")
+
+
+def import_random_words(node, row_count, option_name):
+    """Import rows of 2,000 words of 7 random letters, with one text option."""
+    letters = np.random.default_rng(1).integers(ord("a"), ord("z") + 1, (row_count, 2000, 8), dtype="u1")
+    letters[:, :, -1] = ord(" ")
+    rows = build_upserts(range(row_count), generate_vectors(row_count, 32))["upsert_rows"]
+    for row, text in zip(rows, letters, strict=True):
+        row["text"] = text.tobytes().decode()
+    parts = [{"upsert_rows": rows[start : start + 250]} for start in range(0, row_count, 250)]
+    path = node.commit_import(parts, schema={"text": {"type": "string", option_name: True}})
+    wait_until("the import is done", lambda: node.is_import_done(path))
+
+
+@pytest.mark.xfail(raises=TextExceededMemory, strict=True)
+def test_text_of_distinct_words_is_indexed_within_the_memory(cluster):
+    memory_mib = 128
+    indexer = cluster.start_node("indexer", memory_mib=memory_mib)
+    initial_mib = indexer.read_memory_mib()
+    import_random_words(cluster.start_node("query"), 1000, "full_text_search")
+    if (added_mib := indexer.read_memory_mib("VmHWM") - initial_mib) > memory_mib:
+        raise TextExceededMemory(f"the build has added {added_mib} MiB")
+
+
+@pytest.mark.xfail(raises=TextExceededMemory, strict=True)
+def test_pattern_scans_a_segment_within_the_memory(cluster):
+    memory_mib = 64
+    cluster.start_node("indexer", memory_mib=4096)
+    node = cluster.start_node("query", memory_mib=memory_mib)
+    import_random_words(node, 8000, "regex")
+    initial_mib = node.read_memory_mib()
+    assert node.count_rows(filters=["text", "Regex", "^[a-z]"]) == 8000
+    if (added_mib := node.read_memory_mib("VmHWM") - initial_mib) > memory_mib:
+        raise TextExceededMemory(f"the count has added {added_mib} MiB")
