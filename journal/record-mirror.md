@@ -54,3 +54,17 @@ A read falls back after 100 ms. A shorter delay would double most reads of a mir
 probes a second, so that an outage adds neither that delay nor a second request. Missing objects do not count, because they are answered at once and concern single runs.
 
 `object_store` 0.14.3 supports directory buckets, but sends `CreateSession` to AWS even if an endpoint is set. `session_endpoint.rs` sends it to that endpoint instead.
+
+## Latency
+
+500,000 real rows in one run, two query nodes, 300 held-out queries/s for 20 s, no writes. The main bucket had the `brief` profile, and the mirror `express`, whose percentiles are an assumption.
+All processes shared a machine with other work. The last column is the share of the time in which some task of that machine waited for a CPU. No query failed, and the recall of 1,000 answers was 0.991 to 0.993.
+
+| Queries | p50, ms | p99, ms | Reads of the main bucket per query | CPU pressure |
+|---|---|---|---|---|
+| `eventual`, three runs | 15.2, 15.2, 13.3 | 35.2, 33.4, 27.5 | 0.02 | 56%, 13%, 4% |
+| Strong | 69.5 | 98.5 | 0.71, for the version checks | 72% |
+| `eventual`, while the mirror hangs | 84.1 | 170 | 8.72 | 81% |
+
+A query made 8.7 reads of 69 KB in all. **The goal, a p99 of 25 ms on a million rows, was not reached,** even on half as many. In the quietest run, the slowest 1% spent 11 ms in the search and 12 ms in the read round.
+An idle machine, a million rows and queries under writes, whose unindexed rows come from the main bucket, were not measured.
