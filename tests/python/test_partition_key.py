@@ -63,3 +63,13 @@ def test_a_key_with_a_text_index_is_filterable(namespace):
     namespace.write(upsert_rows=ROWS[:3], schema={"matter": KEY_SCHEMA["matter"] | {"glob": True}})
     assert list_ids(namespace, "m1") == [1]
     assert [row.id for row in namespace.query(filters=("matter", "Glob", "*2"), top_k=5).rows] == [2]
+
+
+def test_a_cache_hint_can_name_a_key(namespace):
+    namespace.write(upsert_rows=ROWS[:3])
+    with pytest.raises(turbopuffer.BadRequestError, match="no partition key"):
+        namespace.hint_cache_warm(extra_query={"partition_key": "m1"})
+    namespace.update_schema(schema=KEY_SCHEMA)
+    assert namespace.hint_cache_warm(extra_query={"partition_key": "m1"}).status == "ACCEPTED"
+    with pytest.raises(turbopuffer.BadRequestError, match="unknown field `matter`"):
+        namespace.hint_cache_warm(extra_query={"matter": "m1"})

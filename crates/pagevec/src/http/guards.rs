@@ -12,9 +12,10 @@ use axum::http::{HeaderValue, Method};
 use super::{ApiError, Code};
 
 /// The routes that have URL parameters. Each refuses unknown ones when it parses them.
-const ROUTES_WITH_PARAMETERS: [&str; 4] = [
+const ROUTES_WITH_PARAMETERS: [&str; 5] = [
     "/v1/namespaces",
     "/v1/status",
+    "/v1/namespaces/{namespace}/hint_cache_warm",
     "/v1/namespaces/{namespace}/imports/{job_id}/parts/{part_index}",
     "/v1/namespaces/{namespace}/snapshots/{snapshot}",
 ];

@@ -161,6 +161,7 @@ pub async fn list_versions(
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct WarmingParameters {
     partition_key: Option<String>,
 }
