@@ -23,7 +23,8 @@ A grant is a flush request like that of a search, so a waiting log needs no lead
 
 The price is longer logs: 5,000 busy namespaces get their turn every 21 hours on one indexer, unless a log becomes large or is searched. A search
 requests the flush after 256 reads, which is the cost of flushing a tiny namespace and less than a full check. Namespaces that are both written and searched
-steadily therefore still flush every 15 s. The age of a backlog now counts from the size at which a log may not wait, since any earlier start would raise false alarms.
+steadily therefore still flush every 15 s. Counting the age of a backlog only from the size at which a log may not wait was tried, to avoid false alarms. It hid a hung flush of up to 90,000 rows, so the gauge includes the wait for the budget.
+A log with an open upload job does not wait either: the idle scheduler ended that job, and only 7 of 28 commits of a bulk load kept their uploads.
 
 ## Restarts
 

@@ -19,7 +19,6 @@ pub use building::capacity::{Capacity, choose_child_count, choose_copy_count};
 pub use building::source::Size;
 pub use config::IndexerConfig;
 pub use indexer::Indexer;
-pub use scheduling::flush_policy::find_large_log_entry;
 pub use scheduling::planner::{Compaction, CompactionPolicy};
 pub use transfer::export_service::{ExportDescription, ExportService};
 pub use transfer::import_service::{CommitImportRequest, ImportService, ImportStatus, MatchingReceipts};

@@ -188,7 +188,12 @@ impl Node {
 
         let log_byte_limit =
             config.limits.get_log_byte_limit(&self.cluster).min(serving.segment_cache.get_log_capacity());
-        let first_due_entry = pagevec_indexer::find_large_log_entry(&config.limits, &self.cluster, &head.log);
+        let mut log_bytes = 0;
+        let first_due_entry = head.log.iter().enumerate().find(|(index, entry)| {
+            log_bytes += entry.length;
+            *index >= config.indexer.max_small_log_entry_count
+                || log_bytes > config.indexer.max_small_log_bytes
+        });
         let RunDeletions { row_count, oldest_time_ms } = run_deletions.unwrap_or_default();
         // Only the flush finds the rows that an entry overwrites. The first entry of an empty namespace has none.
         let overwriting_entries = head.log.iter().skip(usize::from(head.get_manifest_id().is_none()));
@@ -208,7 +213,7 @@ impl Node {
                 head.log.len() as f64 / config.limits.max_log_entry_count as f64,
                 head.get_log_index_bytes() as f64 / log_byte_limit.max(1) as f64,
             ),
-            backlog_age_seconds: first_due_entry.map_or(0, |entry| get_age_seconds(entry.time_ms)),
+            backlog_age_seconds: first_due_entry.map_or(0, |(_, entry)| get_age_seconds(entry.time_ms)),
             min_replica_count: self.count_min_replicas(namespace),
             target_replica_count: config.segments.replica_count,
             pending_erasure_row_count: row_count

@@ -57,21 +57,6 @@ pub struct FlushPolicy {
     pub budget: FlushBudget,
 }
 
-/// Returns the entry from which `log` is [`LogSize::Large`], and is flushed at once.
-pub fn find_large_log_entry<'a>(
-    limits: &Limits,
-    cluster: &Cluster,
-    log: &'a [LogEntry],
-) -> Option<&'a LogEntry> {
-    let byte_limit = limits.get_log_byte_limit(cluster);
-    let mut index_bytes = 0;
-    log.iter().zip(1..).find_map(|(entry, entry_count)| {
-        index_bytes += entry.estimate_index_bytes();
-        (index_bytes * FLUSH_FRACTION >= byte_limit || entry_count * 3 >= limits.max_log_entry_count)
-            .then_some(entry)
-    })
-}
-
 impl FlushPolicy {
     /// Returns `None` if the log of `head`, which belongs to the namespace `name`, is empty.
     pub fn plan_flush(
@@ -135,11 +120,16 @@ impl FlushPolicy {
     fn may_defer_flush(&self, head: &Head) -> bool {
         // The publication of an import can wait for a flush.
         let has_import = list_committed_imports(head).next().is_some();
-        self.config.flush_interval.is_none() && !has_import && !self.is_flush_urgent(head)
+        // Without a pending flush the scheduler would end the upload job of a bulk load.
+        let is_bulk_load = head.find_newest_upload_job().is_some();
+        self.config.flush_interval.is_none() && !has_import && !is_bulk_load && !self.is_flush_urgent(head)
     }
 
     pub fn classify_log(&self, log: &[LogEntry]) -> LogSize {
-        if find_large_log_entry(&self.limits, &self.cluster, log).is_some() {
+        let index_bytes: u64 = log.iter().map(LogEntry::estimate_index_bytes).sum();
+        if index_bytes * FLUSH_FRACTION >= self.limits.get_log_byte_limit(&self.cluster)
+            || log.len() * 3 >= self.limits.max_log_entry_count
+        {
             LogSize::Large
         } else if log.len() > self.config.max_small_log_entry_count
             || log.iter().any(|entry| entry.patch_bytes > 0)

@@ -154,3 +154,24 @@ fn restart_of_all_nodes_warms_a_queried_namespace_that_was_not_written_recently(
         }
     });
 }
+
+#[test]
+fn bulk_load_keeps_its_upload_job_while_other_namespaces_wait_for_a_flush() {
+    let mut topology = create_topology();
+    topology.limits.min_upload_bytes = 0;
+    topology.limits.min_bulk_write_count = 2;
+    run_scenario(topology, async |simulation| {
+        let names = create_names(10);
+        for id in 0..2 {
+            write_row(&simulation, &names, id).await;
+        }
+        sleep(FLUSH_INTERVAL + Duration::from_secs(1)).await;
+        for id in 0..2 {
+            write_row(&simulation, &["bulk"], id).await;
+        }
+        join_all((2..14).map(|id| write_row(&simulation, &["bulk"], id))).await;
+        sleep(FLUSH_INTERVAL / 2).await;
+        assert!(count_unflushed_logs(&simulation, &names) > 5);
+        assert!(simulation.get_head("bulk").find_newest_upload_job().is_some());
+    });
+}

@@ -42,10 +42,6 @@ async fn status_and_metrics_follow_the_state_of_the_cluster() {
     }
     assert_eq!(fetch_gauge(api, "pagevec_log_fill_ratio").await, Some(40.0 / 768.0));
     assert_eq!(fetch_gauge(api, "pagevec_recall").await, None);
-    assert_eq!(fetch_gauge(api, "pagevec_backlog_age_seconds").await, Some(0.0));
-    for id in 40..256 {
-        api.upsert_row("docs", id % 40).await.expect_success();
-    }
     wait_for_gauge("pagevec_backlog_age_seconds", |seconds| seconds > 0.0).await;
     let report = wait_for_warning(api, Some("there is no indexer")).await;
     assert!(report["nodes"][0]["process"]["resident_bytes"].as_u64() > Some(1 << 20), "{report}");
@@ -130,7 +126,9 @@ async fn a_node_that_has_not_loaded_a_namespace_reports_its_erasure_and_its_repl
 #[tokio::test]
 async fn a_committer_that_has_not_loaded_a_namespace_exports_its_pending_erasure() {
     let store = store_unerased_row().await;
-    // A node that starts loads only the eight most recently written namespaces.
+    // Without this list, a node that starts loads only the eight most recently written namespaces.
+    let warm_list_url = format!("{}/pagevec/test/nodes/!warm", store.get_endpoint());
+    reqwest::Client::new().delete(warm_list_url).send().await.unwrap().error_for_status().unwrap();
     let mut writer = Node::start(&store, &["--role", "query"]).await;
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     for index in 0..8 {
