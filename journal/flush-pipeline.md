@@ -18,6 +18,8 @@ its log at the end of the range, and runs the ordinary flush on that. It keeps t
 publishes at a time, as the publisher and the recall check assume.
 
 A publication takes about as long for any range, so fixed ranges would bound the rate. A new range therefore starts only while no finished build waits.
+Nor does it start while another job holds the publisher's lock or waits for it. Without that condition, a simulated fleet with a log of nine entries published a flush
+every 3 s, its compactions took 18 s instead of 3, and a purge got no proof within a minute.
 A backlog that exists when no flush runs is still one range.
 
 On an overloaded machine at 7,000 rows/s, two flushes of 31 s each were published 13 s apart. Before, their intervals were 22 to 37 s. These single runs do not compare the builds.

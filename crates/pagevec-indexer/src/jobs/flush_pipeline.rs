@@ -75,6 +75,8 @@ impl MaintenanceJob for FlushJob {
         let Some(last_entry) = log[first_entry_index..].last() else { return };
         if predecessor.is_some()
             && (self.started_flushes.iter().any(StartedFlush::prevents_successor)
+                // More flushes would take its turns at the lock, and add runs that need further compactions.
+                || launcher.factory.publisher.is_background_job_publishing()
                 || services.flush_policy.classify_log(&log[first_entry_index..]) != LogSize::Large)
         {
             return;

@@ -87,6 +87,11 @@ impl Publisher {
         (published.manifest_id == manifest_id).then(|| published.cursor.import_count)
     }
 
+    /// Returns whether a job other than a flush holds the lock or waits for it.
+    pub fn is_background_job_publishing(&self) -> bool {
+        self.background_mutex.try_lock().is_err()
+    }
+
     /// Returns once the indexed rows keep their positions, until [`RunLocks::release_import_locks`].
     pub async fn freeze_runs(&self) {
         let guards = self.exclude_publications(false).await;

@@ -126,9 +126,7 @@ async fn a_node_that_has_not_loaded_a_namespace_reports_its_erasure_and_its_repl
 #[tokio::test]
 async fn a_committer_that_has_not_loaded_a_namespace_exports_its_pending_erasure() {
     let store = store_unerased_row().await;
-    // Without this list, a node that starts loads only the eight most recently written namespaces.
-    let warm_list_url = format!("{}/pagevec/test/nodes/!warm", store.get_endpoint());
-    reqwest::Client::new().delete(warm_list_url).send().await.unwrap().error_for_status().unwrap();
+    // Without a warm list, a node that starts loads only the eight most recently written namespaces.
     let mut writer = Node::start(&store, &["--role", "query"]).await;
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     for index in 0..8 {
@@ -136,6 +134,8 @@ async fn a_committer_that_has_not_loaded_a_namespace_exports_its_pending_erasure
     }
     send_signal(&writer.child, Signal::TERM);
     writer.child.wait().await.unwrap();
+    let warm_list_url = format!("{}/pagevec/test/nodes/!warm", store.get_endpoint());
+    reqwest::Client::new().delete(warm_list_url).send().await.unwrap().error_for_status().unwrap();
 
     let node = Node::start(&store, &["--role", "query"]).await;
     // This request reads only the head.
