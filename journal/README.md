@@ -46,6 +46,9 @@ An entry describes the code of its time, and its decision is current unless mark
 - [The work of a filtered search](filtered-search.md)
 - [The cost of a filter's matches](filter-matches.md)
 - [One executor for all reads](query-executor.md)
+- [Text indexes](text-indexes.md)
+- [Keyword ranking](keyword-ranking.md)
+- [Reading the partitioned layout](partitioned-reads.md)
 
 ## Admission and memory
 
@@ -62,6 +65,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [CPU time of the store client](store-client-cpu.md)
 - [HTTP layer: JSON cost, memory bounds and the allocator](http-layer.md)
 - [Stage times of a query](stage-times.md)
+- [CPU time of centroid ranking and of a task](centroid-ranking.md)
 
 ## Writes and the head
 
@@ -75,12 +79,16 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Relays for head confirmations and the log](relays.md)
 - [Many small, rarely written namespaces](sparse-writes.md)
 - [Filter writes share commits](shared-filter-commits.md)
+- [Reusing a version check](eventual-consistency.md)
+- [Receiving nodes upload large log objects](log-uploads.md)
+- [The cost of many namespaces](many-namespaces.md)
 
 ## Maintenance
 
 - [Compaction: reads per query against write amplification](compaction-policy.md)
 - [Publishing without stopping flushes](publisher.md)
 - [Measuring outside the publisher's lock](trials.md)
+- [Flushes of consecutive log ranges overlap](flush-pipeline.md)
 - [Checked manifest edits](manifest-edit.md)
 - [The metadata of 15 billion rows](large-manifests.md)
 - [Keeping an indexer within its memory](indexer-memory.md)
@@ -129,6 +137,7 @@ An entry describes the code of its time, and its decision is current unless mark
 
 - [Store scheduler: hedging, retries and rate limits](store-scheduler.md)
 - [Running against S3 servers that we did not write](external-stores.md)
+- [The record mirror](record-mirror.md)
 - [Stock clients](stock-clients.md)
 - [Metrics and warnings for the promises](monitoring.md)
 - [Audit lines](audit-lines.md)
@@ -140,7 +149,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Feature flags and the upgrade modules](feature-flags.md)
 - [A run is a directory of sections](sections.md)
 - [Patches as column overlays](column-overlays.md)
-- [The partition key](partition-key.md), designed but not built
+- [The partition key](partition-key.md)
 - [One trait for maintenance jobs](maintenance-jobs.md)
 
 ## Testing
@@ -166,6 +175,8 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Faults on separate machines](fleet-faults.md)
 - [Reported fleet outages, tried on one machine](fleet-issues-on-one-machine.md)
 - [A billion rows under writes](live-fleet.md)
+- [Rehearsing four billion rows](fleet-rehearsal.md)
+- [Four billion rows](four-billion-rows.md)
 
 ## Unmerged changes
 
