@@ -184,5 +184,6 @@ An entry describes the code of its time, and its decision is current unless mark
 
 | Name | State |
 |---|---|
+| `row-index`, `wide-inline-subqueries` (in commit `989cdaef`) | Rejected in [filter-matches.md](filter-matches.md) and [centroid-ranking.md](centroid-ranking.md) |
 | `filtered-search-restart` | A rejected design of the [filtered search](filtered-search.md) |
 | `single-protocol` | Removes the support for mixed protocols. With it, `paused_head_readers_and_a_paused_committer_add_few_head_reads` fails for an unknown reason |
