@@ -62,7 +62,7 @@ patched rows, in `crates/pagevec-index/tests/overlays.rs`, found it.
 | Overlays, distinct scores | 20,800 | 1,075 and 2,169 ms | 975 ms | 1,690 ms | 3.3 s |
 
 The target of 1 s for single tags is missed, and only tags by id reach 50,000 rows/s. The gains of the overlays, of the larger limit and of the reserve were not measured apart.
-Query nodes with `--memory 2GiB` peaked at 1,130 MiB. The bytes per row in `docs/writes.md` are calculated.
+Query nodes with `--memory 2GiB` peaked at 1,130 MiB. The bytes per row in `docs/internals/writes.md` are calculated.
 
 The same workload with a release build, shared filter commits and a load average of 3 to 4, again **one run each**. The code of overlays is unchanged.
 

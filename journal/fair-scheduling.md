@@ -7,7 +7,7 @@ its number of tasks, so scans of 50 ms ran on its I/O threads. Every client wait
 
 ## Design
 
-[docs/cluster.md](../docs/cluster.md#expensive-queries) has the rules. Costs are measured, because a model would be wrong after each change of the filters.
+[docs/internals/cluster.md](../docs/internals/cluster.md#expensive-queries) has the rules. Costs are measured, because a model would be wrong after each change of the filters.
 The budget can be coarse: if owners are fair and no admitted work is abandoned, it decides only the latency of the expensive queries themselves.
 
 | Not built | Why |

@@ -1,6 +1,6 @@
 # Faults at peak load
 
-`docs/cluster.md` has the conditions and the results of the scenarios. This entry has the brief's three failures, the misses and the
+`docs/internals/cluster.md` has the conditions and the results of the scenarios. This entry has the brief's three failures, the misses and the
 defects that the runs found.
 
 ## The brief's three failures, with their remedies off
@@ -104,7 +104,7 @@ two of the second. The worst 10 s rose from 171 and 209 ms to between 179 and 29
 The last row passed three of three, but its change does not add throughput, so it probably met a calmer host. That the host causes the misses is inferred: the nodes'
 CPUs were fully busy at either limit in the alternating runs of `admission.md`, but those were too noisy to exclude a loss of some percent from the lower limit.
 
-At `8c1adb3`, with the production build, all 19 scenarios passed at the first attempt (`docs/cluster.md`). Further runs of `overload` and of
+At `8c1adb3`, with the production build, all 19 scenarios passed at the first attempt (`docs/internals/cluster.md`). Further runs of `overload` and of
 `cut-off-only-replica` passed too. The peak of `overload` was 2,234 queries/s in the run that held 85% of it, and about 1,600 in the two that held 114 and 119%,
 so the throughput under overload was 1,840 to 1,900 in all three. The ratio varies mostly with its denominator.
 

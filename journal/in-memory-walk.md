@@ -9,7 +9,7 @@ deletes, several runs and queries unlike the data, although the effort is calibr
 Unless stated otherwise: 1M real rows (768 d), the first 1,000 or 2,000 queries, top 10. *Coverage* is the share of the true
 top 10 inside the scanned blocks, in a NumPy model with exact centroids and the true k-th distance `tau`. *Recall* is that of
 the Rust search (`examples/search_study`). *Questions* are short queries unlike the rows. The layout improved while this was
-measured, so compare figures only within one table. Current figures are in `docs/search.md`, and `walk-at-scale.md` has the later changes to
+measured, so compare figures only within one table. Current figures are in `docs/internals/search.md`, and `walk-at-scale.md` has the later changes to
 the stages and thresholds.
 
 ## 1. A fixed geometric threshold lost by a factor of 8
@@ -116,7 +116,7 @@ walk widens.
 
 A graph over the groups of all runs would have to be rebuilt with every manifest. The router scans one 4-bit centroid per run
 and descends to segments and groups only for the best, a fixed factor ahead of the segments that it has chosen. That is linear
-in the number of runs, with the small constant in `docs/search.md`. No graph was built for comparison.
+in the number of runs, with the small constant in `docs/internals/search.md`. No graph was built for comparison.
 
 ## 8. Growth with the number of rows
 

@@ -8,7 +8,7 @@ After the walk there are some 25 candidates with noisy distances, each stored 1 
 0.15 ms of CPU, bytes cost CPU and latency (90 MB/s per read), and a second round costs 80 ms at p99.
 
 All figures are from `examples/search_study` on 1M real rows, 2,000 queries, top 10. Compare them only within one table. Current
-figures are in `docs/search.md`.
+figures are in `docs/internals/search.md`.
 
 ## Design
 

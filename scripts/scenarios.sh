@@ -3,7 +3,7 @@
 # that the hypervisor withheld, and the figures. Exits with 1 if any scenario fails.
 #
 # Usage: scripts/scenarios.sh [NAME...] [-- options of `pagevec-bench scenario NAME --`]
-# Without names it runs those of docs/cluster.md. A name may be repeated. The rows are imported once, and each
+# Without names it runs those of docs/internals/cluster.md. A name may be repeated. The rows are imported once, and each
 # scenario starts new processes on hard links to those objects, which takes up to 35 GB under TMPDIR.
 # OUTPUT_DIRECTORY gets the results and the full output. BINARY_DIRECTORY selects binaries that are already built.
 set -euo pipefail

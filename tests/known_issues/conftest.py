@@ -1,4 +1,4 @@
-"""One expected failure for each open bug that needs real processes. See docs/testing.md."""
+"""One expected failure for each open bug that needs real processes. See docs/internals/testing.md."""
 
 import tempfile
 from pathlib import Path

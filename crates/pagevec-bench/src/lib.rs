@@ -2,7 +2,7 @@
 //!
 //! The crate reaches pagevec only over HTTP and by starting its binaries. A run records a history of
 //! all requests (`load`, `history`). Afterwards the history is checked against the promises and
-//! against exact search (`check`), and summarized (`report`). `docs/benchmarks.md` is the manual.
+//! against exact search (`check`), and summarized (`report`). `docs/internals/benchmarks.md` is the manual.
 
 pub mod benchmark;
 mod check;

@@ -1,6 +1,6 @@
 //! The deleted positions of a run.
 //!
-//! The names of fields are the stored format: see `docs/format.md`.
+//! The names of fields are the stored format: see `docs/internals/format.md`.
 
 use std::sync::Arc;
 

@@ -1,6 +1,6 @@
 //! The difference between two manifests. It is sent to the nodes that hold the first, and can be stored for the second.
 //!
-//! The names of fields and variants are the stored format: see `docs/format.md`.
+//! The names of fields and variants are the stored format: see `docs/internals/format.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

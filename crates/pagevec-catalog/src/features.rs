@@ -1,7 +1,7 @@
 //! Feature flags: the additions to the stored format that a namespace uses.
 //!
 //! A node that does not implement one of them refuses the namespace, instead of misreading or dropping its data.
-//! The names of fields and features are the stored format: see `docs/format.md`.
+//! The names of fields and features are the stored format: see `docs/internals/format.md`.
 
 use std::collections::BTreeSet;
 

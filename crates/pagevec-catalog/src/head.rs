@@ -1,6 +1,6 @@
 //! The head: the single object whose every replacement publishes a version of a namespace.
 //!
-//! The names of fields and variants are the stored format: see `docs/format.md`.
+//! The names of fields and variants are the stored format: see `docs/internals/format.md`.
 
 use std::collections::VecDeque;
 

@@ -1,6 +1,6 @@
 //! The head's references to the *import receipts*, which record what content each import has committed.
 //!
-//! The names of fields are the stored format: see `docs/format.md`.
+//! The names of fields are the stored format: see `docs/internals/format.md`.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,4 @@
-//! Why a committed import has ended without a publication. It is stored as one integer: see `docs/format.md`.
+//! Why a committed import has ended without a publication. It is stored as one integer: see `docs/internals/format.md`.
 
 use serde::{Deserialize, Serialize};
 

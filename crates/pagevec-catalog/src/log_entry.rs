@@ -1,4 +1,4 @@
-//! The head's reference to a log object. It is stored as a tuple: see `docs/format.md`.
+//! The head's reference to a log object. It is stored as a tuple: see `docs/internals/format.md`.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,6 @@
 //! The manifest: the runs of one index publication, their deleted rows and the region tree.
 //!
-//! The names of fields and variants are the stored format: see `docs/format.md`.
+//! The names of fields and variants are the stored format: see `docs/internals/format.md`.
 
 mod key_split;
 mod layout;

@@ -1,6 +1,6 @@
 //! Where the indexed patches of a run are stored. It has no attribute value, so no manifest needs erasure for one.
 //!
-//! The names of fields are the stored format: see `docs/format.md`.
+//! The names of fields are the stored format: see `docs/internals/format.md`.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

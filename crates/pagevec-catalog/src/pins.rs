@@ -1,7 +1,7 @@
 //! A *pin* keeps one version readable. It is a job in the head that names an artifact with that version's head.
 //! The artifact is stored before the swap that adds the pin, as a log object is.
 //!
-//! The names of fields are the stored format: see `docs/format.md`.
+//! The names of fields are the stored format: see `docs/internals/format.md`.
 
 use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal};
 use serde::de::DeserializeOwned;

@@ -1,6 +1,6 @@
 //! The placement table of a manifest, which maps segments to shards and shards to query nodes.
 //!
-//! The names of fields and variants are the stored format: see `docs/format.md`.
+//! The names of fields and variants are the stored format: see `docs/internals/format.md`.
 
 use std::iter::Sum;
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! The progress of purges in the head. See `journal/erasure-proofs.md`.
 //!
-//! The names of fields are the stored format: see `docs/format.md`.
+//! The names of fields are the stored format: see `docs/internals/format.md`.
 
 use serde::{Deserialize, Serialize};
 

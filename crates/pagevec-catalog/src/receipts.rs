@@ -1,6 +1,6 @@
 //! The record of recently committed requests, which makes a retried request take effect once.
 //!
-//! These types are stored: see `docs/format.md`.
+//! These types are stored: see `docs/internals/format.md`.
 
 use std::collections::VecDeque;
 

@@ -1,6 +1,6 @@
 //! The description of one node, and rendezvous hashing over nodes.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The order of fields and variants is the stored format: see `docs/internals/format.md`.
 
 use std::fmt;
 use std::sync::Arc;

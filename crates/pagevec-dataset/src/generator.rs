@@ -8,7 +8,7 @@
 //!
 //! 45% of the rows belong to a shared Zipf-distributed document. The document fixes the topic, and
 //! supplies each path and each coefficient with probability 0.72. A row depends only on the options
-//! and its index, so any machine can generate any range. `docs/benchmarks.md` has the calibration.
+//! and its index, so any machine can generate any range. `docs/internals/benchmarks.md` has the calibration.
 
 use std::f64::consts::PI;
 use std::ops::Range;

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::samples::{DIMENSION, TABLES, list_filters, read_bucket};
 
-/// The length, the checksum, the version and the kind: see `docs/format.md`.
+/// The length, the checksum, the version and the kind: see `docs/internals/format.md`.
 const HEADER_BYTES: usize = 10;
 pub const PRIMARY_RECORD_KIND: u8 = 1;
 const RUN_TOP_KIND: u8 = 5;

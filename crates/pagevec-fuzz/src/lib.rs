@@ -1,4 +1,5 @@
-//! Fuzz targets for the parsers. libFuzzer and the seeded property tests run the same checks: see `docs/testing.md`.
+//! Fuzz targets for the parsers. libFuzzer and the seeded property tests run the same checks:
+//! see `docs/internals/testing.md`.
 #![cfg(feature = "test-support")]
 
 mod artifact;

@@ -1,4 +1,4 @@
-//! Measures the speed of `write_run`, for the tables in `docs/index.md`.
+//! Measures the speed of `write_run`, for the tables in `docs/internals/index.md`.
 //!
 //! ```text
 //! cargo run --release --example build_throughput -- --row-counts 5000,100000,1000000 --thread-counts 1,8

@@ -3,7 +3,7 @@
 //! They are in the log until a flush. Each flush stores them again under every committed import, as a
 //! *write set* that is collected with the import's parts.
 //!
-//! The names of fields are the stored format: see `docs/format.md`.
+//! The names of fields are the stored format: see `docs/internals/format.md`.
 
 use std::collections::BTreeSet;
 use std::future::ready;

@@ -1,6 +1,6 @@
 //! The catalog's types, instantiated with the row and run types of the index.
 //!
-//! The names of fields and variants are the stored format: see `docs/format.md`.
+//! The names of fields and variants are the stored format: see `docs/internals/format.md`.
 
 use std::collections::BTreeSet;
 

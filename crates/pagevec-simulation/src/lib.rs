@@ -1,6 +1,7 @@
 //! Runs real nodes on one thread in virtual time, under faults, and checks every answer against a model.
 //!
-//! [`run_seed`] runs a random workload. [`run_scenario`] runs a scripted one. `docs/testing.md` is the manual.
+//! [`run_seed`] runs a random workload. [`run_scenario`] runs a scripted one.
+//! `docs/internals/testing.md` is the manual.
 #![cfg(feature = "test-support")]
 
 mod attempts;

@@ -1,6 +1,6 @@
 //! An S3-compatible object store for tests, with latency, per-prefix rate limits and fault injection.
 //!
-//! It does not check signatures and knows nothing about vectors. `docs/test-store.md` is the manual.
+//! It does not check signatures and knows nothing about vectors. `docs/internals/test-store.md` is the manual.
 //!
 //! ```
 //! use pagevec_store::{StoreOptions, TestStore};

@@ -11,7 +11,7 @@ use serde_json::{Map, Value};
 const LATENCY: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(80);
 const TAIL_LATENCY: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(1_000);
 const TAIL_PROBABILITY: f64 = 0.01;
-/// The median and the 99th percentile in milliseconds, by [`Access`]. `docs/test-store.md` has the sources.
+/// The median and the 99th percentile in milliseconds, by [`Access`]. `docs/internals/test-store.md` has the sources.
 const S3_LATENCY_MS: [(f64, f64); 2] = [(26.0, 100.0), (30.0, 200.0)];
 /// Likewise for S3 Express One Zone.
 const EXPRESS_LATENCY_MS: [(f64, f64); 2] = [(4.0, 9.0), (6.0, 15.0)];

@@ -1,6 +1,6 @@
 //! Splits text into tokens at Unicode word boundaries, and normalizes them.
 //!
-//! The names of fields and variants are the stored format: see `docs/format.md`.
+//! The names of fields and variants are the stored format: see `docs/internals/format.md`.
 
 use alyze::analyze::{
     AnalysisOptions, LanguageWithStopwords, ReusableBuffer, StemmingLanguage, StopwordRemoval,

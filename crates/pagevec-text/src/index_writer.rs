@@ -1,6 +1,6 @@
 //! Builds a tantivy index of one field, and separates its postings from the bytes that every query needs.
 //!
-//! The names of fields are the stored format: see `docs/format.md`.
+//! The names of fields are the stored format: see `docs/internals/format.md`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -11,7 +11,7 @@ pub const LANE_COUNT: usize = 32;
 
 /// The distance function of a namespace.
 ///
-/// The order of variants is the stored format: see `docs/format.md`.
+/// The order of variants is the stored format: see `docs/internals/format.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Metric {
     /// One minus the cosine similarity. Vectors need not be normalized, but must not be zero.

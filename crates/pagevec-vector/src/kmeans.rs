@@ -31,7 +31,7 @@ pub struct KMeansOptions {
 
 /// Trained clusters. A row belongs to the cluster that minimizes squared distance plus bias.
 ///
-/// The order of fields is the stored format: see `docs/format.md`.
+/// The order of fields is the stored format: see `docs/internals/format.md`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KMeans {
     centroids: Vec<f32>,

@@ -1,7 +1,7 @@
 //! The division of a region by the hash of the partition key. See `journal/partition-key.md`.
 //!
 //! The path element of such a child describes the keys that it holds, so a query needs no [`Region`](super::Region).
-//! The elements and the hash are the stored format: see `docs/format.md`.
+//! The elements and the hash are the stored format: see `docs/internals/format.md`.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;

@@ -1,4 +1,4 @@
-//! Measures recall and work per query on an in-memory index, for the tables in `docs/search.md`.
+//! Measures recall and work per query on an in-memory index, for the tables in `docs/internals/search.md`.
 //!
 //! Builds the index once, then prints one table row per line of standard input. A line holds `name=value`
 //! settings: `effort`, and the fields of `Variant` or of `SearchParameters`.

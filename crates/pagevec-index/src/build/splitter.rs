@@ -1,6 +1,6 @@
 //! One level of spatial partitioning. See `journal/splitter.md`.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The order of fields and variants is the stored format: see `docs/internals/format.md`.
 
 use std::collections::BTreeMap;
 

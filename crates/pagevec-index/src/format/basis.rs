@@ -14,7 +14,7 @@ pub type BasisId = u64;
 
 /// Names the basis of a run.
 ///
-/// The order of fields is the stored format: see `docs/format.md`.
+/// The order of fields is the stored format: see `docs/internals/format.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BasisInfo {
     pub id: BasisId,

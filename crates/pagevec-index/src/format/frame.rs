@@ -15,7 +15,7 @@ pub(super) const HEADER_BYTES: usize = PREFIX_BYTES + 2;
 
 /// A range of bytes in one part of an artifact.
 ///
-/// The order of fields is the stored format: see `docs/format.md`.
+/// The order of fields is the stored format: see `docs/internals/format.md`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Extent {
     pub artifact_id: u128,

@@ -2,7 +2,7 @@
 //!
 //! They are stored in pages. Resident separators map a key to the one page that can have it.
 //!
-//! The order of fields is the stored format: see `docs/format.md`.
+//! The order of fields is the stored format: see `docs/internals/format.md`.
 
 use std::collections::BTreeSet;
 use std::ops::Range;

@@ -1,6 +1,6 @@
 //! Log objects: the rows and deletes of one commit, as a flat run of one segment.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The order of fields and variants is the stored format: see `docs/internals/format.md`.
 
 use std::sync::Arc;
 

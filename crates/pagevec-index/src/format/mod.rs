@@ -1,4 +1,4 @@
-//! The stored form of runs and log objects, and their decoded form in memory. See `docs/format.md`.
+//! The stored form of runs and log objects, and their decoded form in memory. See `docs/internals/format.md`.
 
 mod basis;
 mod column_reader;

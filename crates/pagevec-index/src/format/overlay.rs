@@ -1,6 +1,6 @@
 //! The pages that hold the indexed patches of runs. See `journal/column-overlays.md`.
 //!
-//! The names of fields are the stored format: see `docs/format.md`.
+//! The names of fields are the stored format: see `docs/internals/format.md`.
 
 use std::ops::{Range, RangeInclusive};
 

@@ -2,7 +2,7 @@
 //!
 //! A hash only decides which pages an operation needs. Every match is made on the whole id in a page.
 //!
-//! The order of fields is the stored format: see `docs/format.md`.
+//! The order of fields is the stored format: see `docs/internals/format.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

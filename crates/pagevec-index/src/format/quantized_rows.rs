@@ -1,6 +1,6 @@
 //! 8-bit vectors of the log rows that codes cannot tell from the rows of other log objects.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The order of fields and variants is the stored format: see `docs/internals/format.md`.
 
 use bytemuck::{Pod, Zeroable};
 use pagevec_vector::{

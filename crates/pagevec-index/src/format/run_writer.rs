@@ -89,7 +89,7 @@ impl RunOptions {
 
 /// What a manifest records about a run.
 ///
-/// The names of fields are the stored format: see `docs/format.md`.
+/// The names of fields are the stored format: see `docs/internals/format.md`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunInfo {
     pub id: u128,

@@ -1,6 +1,6 @@
 //! The directory of a top layer or of a segment: which sections it has, and where their pages are.
 //!
-//! The names of fields and variants are the stored format: see `docs/format.md`.
+//! The names of fields and variants are the stored format: see `docs/internals/format.md`.
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;

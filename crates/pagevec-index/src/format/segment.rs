@@ -1,6 +1,6 @@
 //! The memory-resident layers of one spatial slice of a run.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The order of fields and variants is the stored format: see `docs/internals/format.md`.
 
 use std::cell::LazyCell;
 use std::cmp::Ordering;

@@ -1,6 +1,6 @@
 //! The pages of the text indexes of a segment, and their writer. See `journal/text-indexes.md`.
 //!
-//! The names of fields are the stored format: see `docs/format.md`.
+//! The names of fields are the stored format: see `docs/internals/format.md`.
 
 use std::ops::Range;
 

@@ -1,6 +1,6 @@
 //! The top layer of a run, which every query node holds.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The order of fields and variants is the stored format: see `docs/internals/format.md`.
 
 use std::sync::Arc;
 

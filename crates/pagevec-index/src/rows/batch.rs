@@ -1,6 +1,6 @@
 //! Rows in bulk.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The order of fields and variants is the stored format: see `docs/internals/format.md`.
 
 use pagevec_vector::PodVec;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};

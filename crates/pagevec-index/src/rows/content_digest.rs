@@ -1,4 +1,5 @@
-//! The digests by which an import is recognized. Their computation is the stored format: see `docs/format.md`.
+//! The digests by which an import is recognized. Their computation is the stored format:
+//! see `docs/internals/format.md`.
 
 use std::fmt;
 use std::ops::AddAssign;

@@ -5,7 +5,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Key, RowId};
 
-/// Identifies a string id that is longer than the digest. The bytes are the stored format: see `docs/format.md`.
+/// Identifies a string id that is longer than the digest. The bytes are the stored format:
+/// see `docs/internals/format.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
 #[repr(C)]
 pub struct IdDigest {

@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{InvalidInput, Key, ScalarType, Schema, Value, ensure_input};
 
 /// Returns the hash of a row's partition key. `value` has the attribute's type, and is `None` if the row lacks it.
-/// The hash is the stored format: see `docs/format.md`.
+/// The hash is the stored format: see `docs/internals/format.md`.
 pub fn hash_partition_key(value: Option<&Value>) -> u64 {
     match value.and_then(Key::from_value) {
         None => 0,

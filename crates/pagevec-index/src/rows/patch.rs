@@ -1,6 +1,6 @@
 //! Changes to some attributes of existing rows.
 //!
-//! The order of fields is the stored format: see `docs/format.md`.
+//! The order of fields is the stored format: see `docs/internals/format.md`.
 
 use std::sync::Arc;
 

@@ -1,6 +1,6 @@
 //! The schema of a namespace and the rules by which it may change.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The order of fields and variants is the stored format: see `docs/internals/format.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,6 +1,6 @@
 //! The schema options that enable text filters on an attribute, and the indexes that they need.
 //!
-//! The names of fields are the stored format: see `docs/format.md`.
+//! The names of fields are the stored format: see `docs/internals/format.md`.
 
 use std::collections::BTreeMap;
 

@@ -1,6 +1,6 @@
 //! Attribute values, their types, and coercion from the loose types of JSON.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The order of fields and variants is the stored format: see `docs/internals/format.md`.
 
 use std::fmt;
 use std::ops::RangeInclusive;

@@ -1,4 +1,4 @@
-//! Nearest-neighbor search over runs and a log. `docs/search.md` explains the steps.
+//! Nearest-neighbor search over runs and a log. `docs/internals/search.md` explains the steps.
 //!
 //! The answer is a pure function of the index, the log, the request and the effort. So every threshold
 //! comes from the query or from within one segment, replies are merged in a fixed order, and arithmetic

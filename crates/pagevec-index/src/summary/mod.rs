@@ -25,7 +25,7 @@ use crate::rows::Key;
 
 /// The summaries of every field that a row of the run has.
 ///
-/// The names of the members of this type and of those in it are the stored format: see `docs/format.md`.
+/// The names of the members of this type and of those in it are the stored format: see `docs/internals/format.md`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RunSummary {
     /// Sorted by name.

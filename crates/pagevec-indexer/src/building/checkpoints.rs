@@ -2,7 +2,7 @@
 //!
 //! The input of a step follows from the results of earlier steps alone, and the first stored result of a step is
 //! final. So any leader that replays the steps reaches the same state, even while its predecessor still runs.
-//! The step names are the stored format: see `docs/format.md`.
+//! The step names are the stored format: see `docs/internals/format.md`.
 
 use pagevec_catalog::make_artifact_id;
 use pagevec_error::{Error, ErrorCode, Result};

@@ -39,7 +39,7 @@ impl PartSection {
 
 /// What planning needs to know about a part without reading its vectors.
 ///
-/// The names of fields are the stored format: see `docs/format.md`.
+/// The names of fields are the stored format: see `docs/internals/format.md`.
 #[derive(Default, Serialize, Deserialize)]
 pub struct PartSummary {
     pub rows: Extent,

@@ -1,6 +1,6 @@
 //! Derives validation queries from stored rows. Users' queries are never stored.
 //!
-//! The names of fields and variants are the stored format: see `docs/format.md`.
+//! The names of fields and variants are the stored format: see `docs/internals/format.md`.
 
 use std::f64::consts::SQRT_2;
 

@@ -1,7 +1,7 @@
 //! The validation queries of one index, and the runs that each has yet to be compared with.
 //!
 //! Neighbors are kept by id, so compaction leaves them valid. The names of fields are the stored format: see
-//! `docs/format.md`.
+//! `docs/internals/format.md`.
 
 use std::collections::BTreeMap;
 use std::iter::repeat_n;

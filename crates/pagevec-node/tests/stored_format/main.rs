@@ -1,7 +1,8 @@
 //! Every version of pagevec must open the buckets in `version_*/`. The commits `8e299ad` and `905d9da`
 //! wrote the first two, and each later one is from the commit that added it.
 //!
-//! If a test here fails after a change to a stored type, the change has broken the format: see `docs/format.md`.
+//! If a test here fails after a change to a stored type, the change has broken the format:
+//! see `docs/internals/format.md`.
 //! Never regenerate the files. `add_fixtures.sh` adds the directories of a new format version.
 
 mod conversion;

@@ -4,7 +4,7 @@
 //! quantizer, and planes are ordered by the error that they remove, so every prefix is a narrower code. A *level*
 //! is a prefix for which rows have scalars.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The order of fields and variants is the stored format: see `docs/internals/format.md`.
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};

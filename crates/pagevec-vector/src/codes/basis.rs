@@ -1,6 +1,6 @@
 //! A PCA basis: orders the bands of the rotated space by their variance. See `journal/spectral-codes.md`.
 //!
-//! The order of fields is the stored format: see `docs/format.md`.
+//! The order of fields is the stored format: see `docs/internals/format.md`.
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};

@@ -1,6 +1,6 @@
 //! Centroids of sets of rows, at 4 bits for each dimension of the leading bands.
 //!
-//! The order of fields is the stored format: see `docs/format.md`.
+//! The order of fields is the stored format: see `docs/internals/format.md`.
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};

@@ -1,6 +1,6 @@
 //! What each block stores to turn the dot products of one level into estimates and errors.
 //!
-//! The order of fields is the stored format: see `docs/format.md`.
+//! The order of fields is the stored format: see `docs/internals/format.md`.
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};

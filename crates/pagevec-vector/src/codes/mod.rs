@@ -15,7 +15,7 @@
 //! Under a [`Basis`], the planes are allocated to the bands by their variance, and centroids omit the last bands.
 //! A block that the allocation does not fit is local too, and falls back to equal bits for all bands.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The order of fields and variants is the stored format: see `docs/internals/format.md`.
 
 mod allocation;
 mod basis;

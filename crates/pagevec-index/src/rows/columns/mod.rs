@@ -4,7 +4,7 @@
 //! or dictionary codes that sort as the keys do, so every condition becomes a range or set test on integers.
 //! Decoding validates a column, so that no later access can panic.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The order of fields and variants is the stored format: see `docs/internals/format.md`.
 
 mod attribute;
 mod dictionary;

@@ -1,6 +1,6 @@
 //! Conditions on the tokens of a string attribute, and on its match with a pattern.
 //!
-//! The names of fields and variants are the stored format: see `docs/format.md`.
+//! The names of fields and variants are the stored format: see `docs/internals/format.md`.
 
 use std::sync::{Arc, OnceLock};
 
