@@ -172,7 +172,32 @@ impl RetentionService {
     ) -> Result<u64> {
         let change =
             RetentionChange::ReleaseSnapshot { snapshot_name: snapshot_name.to_owned(), pinned_version };
-        Ok(self.commit_client.commit_keyed_control(name, change, identity).await?.version)
+        let result = self.commit_client.commit_keyed_control(name, change, identity).await;
+        let unversioned_identity =
+            identity.filter(|identity| identity.key_hash.is_some() && pinned_version.is_none());
+        match (result, unversioned_identity) {
+            (Err(error), Some(identity)) if error.code == ErrorCode::SnapshotNotFound => {
+                self.record_refused_release(name, identity).await?.ok_or(error)
+            }
+            (result, _) => Ok(result?.version),
+        }
+    }
+
+    /// Consumes the key of a release that has found no snapshot, so that a delayed attempt cannot release a later one.
+    /// Returns the version of the release if another attempt has been committed first.
+    async fn record_refused_release(&self, name: &str, identity: WriteIdentity) -> Result<Option<u64>> {
+        // A record would create a head, after which a purge of a misspelled name would succeed.
+        if self.confirm_head(name).await?.version == 0 {
+            return Ok(None);
+        }
+        let find_result = async {
+            self.commit_client.record_attempt(name, identity).await?;
+            self.commit_client.find_earlier_result(name, identity).await
+        };
+        match find_result.await {
+            Err(error) if error.code == ErrorCode::SnapshotNotFound => Ok(None),
+            result => Ok(result?.map(|committed| committed.version)),
+        }
     }
 
     /// Replaces the rows and the schema with those of a snapshot, and returns the version that did it.

@@ -41,6 +41,7 @@ impl Simulation {
             first_version: self.get_head(name).version,
             first_source_version: self.get_head(source).version,
             may_have_effect: false,
+            is_finally_refused: false,
             first_success: None,
             received_success: None,
         };
@@ -107,7 +108,11 @@ impl Simulation {
             let call = &mut namespace.calls[call_index];
             call.may_have_effect |=
                 result.as_ref().err().is_none_or(|error| error.code == ErrorCode::OutcomeUnknown);
+            call.is_finally_refused |= call.first_version > 0
+                && matches!(call.mutation, Mutation::ReleaseSnapshot { pinned_version: None, .. })
+                && result.as_ref().is_err_and(|error| error.code == ErrorCode::SnapshotNotFound);
             if let Ok(success) = result {
+                assert!(!call.is_finally_refused, "{name} executed {call:?} after its refusal");
                 let first_success = *call.first_success.get_or_insert(success);
                 assert!(!call.has_key || success == first_success, "{name} gave {call:?} also {success:?}");
             }

@@ -126,7 +126,7 @@ impl CommitClient {
         Ok(Some(committed).filter(|committed| committed.version > 0))
     }
 
-    /// Records the keyless retry `identity`, which is about to succeed without being executed.
+    /// Records the attempt `identity`, which is about to be answered without being executed.
     pub async fn record_attempt(&self, name: &str, identity: WriteIdentity) -> Result<()> {
         let operation = Operation::RecordAttempt { max_executed_version: None };
         self.commit_client_operation(name, operation, Some(identity), Duration::ZERO).await.map(drop)

@@ -36,7 +36,8 @@ pub enum Operation {
     Upload(UploadedWrite),
     /// Has a swap to itself, so that the id of its job is also no log object's epoch.
     Control(Control),
-    /// Stores only the idempotency record of an ambiguous attempt. With `max_executed_version`, it does so only if no
+    /// Stores only the idempotency record of an ambiguous attempt or of a refused release.
+    /// With `max_executed_version`, it does so only if no
     /// equal request has been executed after that version. That of an unmarked attempt fails with `Conflict` if the
     /// attempt is no longer ambiguous.
     RecordAttempt {

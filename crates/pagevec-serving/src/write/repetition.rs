@@ -44,6 +44,11 @@ fn create_ambiguous_attempt_error() -> Error {
 
 fn repeat_keyed_result(identity: WriteIdentity, record: IdempotencyRecord) -> Result<Committed> {
     if identity.fingerprint == record.fingerprint {
+        // Of all keyed requests, only a release records its refusal.
+        if record.was_skipped {
+            let message = "a release with this Idempotency-Key has found no snapshot";
+            return Err(Error::new(ErrorCode::SnapshotNotFound, message));
+        }
         return Ok(Committed::from_record(record.version, record.matched_count, record.applied_counts));
     }
     let message = format!(

@@ -72,6 +72,8 @@ pub struct Call {
     pub first_source_version: u64,
     /// Whether an attempt has succeeded or has an unknown outcome.
     pub may_have_effect: bool,
+    /// Whether an attempt has got a refusal that consumes the key.
+    pub is_finally_refused: bool,
     /// The first success of an attempt, whether or not the client has received it.
     pub first_success: Option<Success>,
     /// The success that has ended the call.

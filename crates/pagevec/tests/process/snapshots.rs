@@ -113,6 +113,28 @@ async fn no_accepted_release_removes_a_new_snapshot_when_it_is_repeated() {
 }
 
 #[tokio::test]
+async fn a_delayed_attempt_of_a_refused_release_keeps_a_new_snapshot() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    let api = &node.api;
+    let send_release = |key: &str, retry_count: u32| {
+        let request = api.create_request(Method::DELETE, "/v1/namespaces/docs/snapshots/hold");
+        Reply::receive(request.header("idempotency-key", key).header("x-stainless-retry-count", retry_count))
+    };
+    send_release("misspelled", 0).await.expect_error(404, "snapshot_not_found", "hold");
+    post_json(api, "purge", json!({})).await.expect_error(404, "namespace_not_found", "docs");
+
+    api.upsert_row("docs", 1).await.expect_success();
+    send_release("marked", 1).await.expect_error(404, "outcome_unknown", "hold");
+    send_release("unmarked", 0).await.expect_error(404, "snapshot_not_found", "hold");
+    post_json(api, "snapshots", json!({"name": "hold"})).await.expect_success();
+    for key in ["marked", "unmarked"] {
+        send_release(key, 0).await.expect_error(404, "snapshot_not_found", "Idempotency-Key");
+    }
+    send_release("new", 0).await.expect_success();
+}
+
+#[tokio::test]
 async fn a_copy_needs_a_key_that_covers_its_source() {
     const KEY: &str = "dummy-writer-key-0000";
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
