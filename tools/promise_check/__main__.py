@@ -6,6 +6,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from .check_history import check_coverage, check_history
 from .cluster import Cluster
@@ -14,18 +15,24 @@ from .report import Report
 from .scenario import Scenario
 
 
+class RunSettings(NamedTuple):
+    max_run_rows: int
+    has_mirror: bool
+    has_partition_keys: bool
+
+
 def record_history(
-    arguments: argparse.Namespace, max_run_rows: int, has_mirror: bool, output_directory: Path, report: Report
+    arguments: argparse.Namespace, settings: RunSettings, output_directory: Path, report: Report
 ) -> None:
     cluster = Cluster(
         arguments.binary_directory.resolve(),
         output_directory,
         arguments.base_port,
-        max_run_rows,
+        settings.max_run_rows,
         arguments.query_nodes,
-        has_mirror,
+        settings.has_mirror,
     )
-    scenario = Scenario(cluster, arguments.seed, report)
+    scenario = Scenario(cluster, arguments.seed, report, settings.has_partition_keys)
     try:
         scenario.run_scenario(arguments.seconds)
     except (RuntimeError, TimeoutError) as error:
@@ -46,14 +53,11 @@ def check_and_print(history_path: Path, report: Report) -> bool:
     return not report.violations
 
 
-def run_check(arguments: argparse.Namespace, max_run_rows: int, has_mirror: bool) -> bool:
+def run_check(arguments: argparse.Namespace, settings: RunSettings) -> bool:
     start, report = time.monotonic(), Report()
     output_directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
-    print(
-        f"--max-run-rows {max_run_rows}, {has_mirror=}; logs, bucket and history: {output_directory}",
-        flush=True,
-    )
-    record_history(arguments, max_run_rows, has_mirror, output_directory, report)
+    print(f"{settings}; logs, bucket and history: {output_directory}", flush=True)
+    record_history(arguments, settings, output_directory, report)
     has_passed = check_and_print(output_directory / "history.jsonl", report)
     print(f"{time.monotonic() - start:.0f} s\n", flush=True)
     if has_passed and not arguments.keep:
@@ -84,13 +88,23 @@ def main() -> int:
     parser.add_argument(
         "--record-mirror", action="store_true", help="gives every run a mirror (default: every second one)"
     )
+    parser.add_argument(
+        "--partition-keys",
+        choices=["off", "on"],
+        nargs="+",
+        default=["off", "on"],
+        help="whether three of the namespaces declare one; repeats the runs for each value (default: both)",
+    )
     parser.add_argument("--keep", action="store_true", help="keeps the logs and the history of a passing run")
     arguments = parser.parse_args()
     if arguments.history:
         results = [check_and_print(arguments.history, Report())]
     else:
         results = [
-            run_check(arguments, max_run_rows, arguments.record_mirror or index % 2 == 1)
+            run_check(
+                arguments, RunSettings(max_run_rows, arguments.record_mirror or index % 2 == 1, mode == "on")
+            )
+            for mode in arguments.partition_keys
             for index, max_run_rows in enumerate(arguments.max_run_rows)
         ]
     return 0 if all(results) else 1

@@ -30,8 +30,9 @@ Step = Callable[[random.Random], object]
 
 
 class Scenario:
-    def __init__(self, cluster: Cluster, seed: int, report: Report) -> None:
+    def __init__(self, cluster: Cluster, seed: int, report: Report, has_partition_keys: bool) -> None:
         self.cluster = cluster
+        self.has_partition_keys = has_partition_keys
         self.seed = seed
         self.report = report
         self.events: list[Event] = []
@@ -43,7 +44,8 @@ class Scenario:
         self.lifecycle = self.create_workload("lifecycle", Generator("cosine_distance", has_text_ids=False))
         # No import makes its patches wait.
         self.patches = self.create_workload(
-            "patches", Generator("cosine_distance", has_text_ids=True, declares_partition_key=True)
+            "patches",
+            Generator("cosine_distance", has_text_ids=True, declares_partition_key=has_partition_keys),
         )
         self.filters = self.create_workload("filters", Generator("cosine_distance", has_text_ids=False))
         self.bulk = self.create_workload("bulk", Generator("cosine_distance", has_text_ids=False))
@@ -83,7 +85,7 @@ class Scenario:
     def run_clients(self, duration_seconds: float) -> None:
         # These namespaces have rows, so they are converted under the faults.
         for workload in [self.workloads[1], self.restores]:
-            workload.generator.declares_partition_key = True
+            workload.generator.declares_partition_key = self.has_partition_keys
         steps: list[Step] = [self.lifecycle.run_lifecycle, self.lifecycle.run_full_scan]
         steps += [partial(self.lifecycle.run_eventual_query, is_full_scan=True)]
         for workload in self.workloads:

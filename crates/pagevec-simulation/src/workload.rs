@@ -345,10 +345,10 @@ impl Simulation {
             if name == NAMES[0] && self.random.draw_bool(REPEATED_PURGE_PROBABILITY) {
                 self.check_purge_progress(index, name).await;
             }
+            self.check_purge_completion(name).await;
             if self.topology.mirror_location.is_some() {
                 sleep(MIRROR_REPAIR_DURATION).await;
             }
-            self.check_purge_completion(name).await;
             // An upload that arrives after the last collection stays until the next write.
             self.write(index, name, self.choose_shape(name), Write::default()).await.unwrap();
             sleep(self.topology.indexer.max_listing_delay).await;

@@ -139,7 +139,10 @@ fn invalid_settings_are_refused_before_a_client_exists() {
         assert!(message.contains(expected), "{message}");
         assert_eq!(connector.0.lock().client_count, 0);
     }
-    let error = Store::open(&create_config("s3://bucket--use1-az4--x-s3"), Environment::simulated(1)).err();
+    // The cases show that this bundle fails before a client exists, so an earlier error does too.
+    let config =
+        StoreConfig { ca_bundle: Some("text".into()), ..create_config("s3://bucket--use1-az4--x-s3") };
+    let error = Store::open(&config, Environment::simulated(1)).err();
     assert!(error.unwrap().to_string().contains("does not list keys in order"));
     assert!(!format!("{valid:?}").contains("test-secret"));
 }
