@@ -94,3 +94,7 @@ of which the top layers of both layouts take 14. Each half bit is 48 bytes.
 | 2 | 490 | 40 | 16% |
 | 1.5 | 394 | 136 | 69% |
 | 1 | 298 | 232 | All |
+
+## 30 million rows
+
+The question for separate machines: does a search in one matter stay within 4 reads and 8 ms of CPU time at ten times the rows? The shared machine lacks the cores and the disk.

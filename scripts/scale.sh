@@ -172,7 +172,7 @@ download_results() {
 import_rows() {
     local import_id index
     if [[ $client_index == 0 ]] && ! has_value "$NAMESPACE.import-id"; then
-        import_id=$("$bench" load-generated "${target[@]}" --step begin)
+        import_id=$("$bench" load-generated "${target[@]}" ${PARTITION_KEY:+--partition-key} --step begin)
         publish_value "$NAMESPACE.import-id" "$import_id"
     fi
     import_id=$(wait_for_value "$NAMESPACE.import-id")
