@@ -4,7 +4,7 @@ info:
   version: 0.2.0
   description: >-
     Nearest-neighbor search over object storage, with a subset of turbopuffer's v2 API. docs/api.md is the manual.
-    `x-access` is the least access that an operation needs on a node with API keys.
+    `x-access` is the least access that an operation needs on a node with API keys. A key with `actions` needs one of `x-actions`.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers: [{url: "http://127.0.0.1:7700"}]
 security: [{bearer: []}]
@@ -17,6 +17,7 @@ paths:
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       summary: Upsert and delete rows atomically
       x-access: read-write
+      x-actions: [upsert, patch, delete, schema, import]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/WriteRequest"}}}
@@ -30,6 +31,7 @@ paths:
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       summary: Delete the namespace, unless it has a snapshot without an expiry
       x-access: read-write
+      x-actions: [delete_namespace]
       responses:
         "200":
           description: Without a key and soon after another deletion, a snapshot keeps the rows
@@ -46,6 +48,7 @@ paths:
       operationId: queryNamespace
       summary: Search, look up, page or count rows
       x-access: read-only
+      x-actions: [query]
       requestBody:
         required: true
         content:
@@ -65,6 +68,7 @@ paths:
       operationId: getMetadata
       summary: Describe the namespace
       x-access: read-only
+      x-actions: [metadata, import]
       responses:
         "200": {$ref: "#/components/responses/Metadata"}
         default: {$ref: "#/components/responses/Error"}
@@ -73,6 +77,7 @@ paths:
       operationId: listNamespaces
       summary: List the namespaces that the key covers
       x-access: read-only
+      x-actions: [metadata]
       parameters:
         - $ref: "#/components/parameters/Prefix"
         - $ref: "#/components/parameters/Cursor"
@@ -95,6 +100,7 @@ paths:
       operationId: getMetadataV1
       summary: Describe the namespace, for SDKs before version 2
       x-access: read-only
+      x-actions: [metadata, import]
       responses:
         "200": {$ref: "#/components/responses/Metadata"}
         default: {$ref: "#/components/responses/Error"}
@@ -102,6 +108,7 @@ paths:
       operationId: updateMetadata
       summary: Not supported; always answers 400
       x-access: read-write
+      x-actions: [schema]
       responses:
         default: {$ref: "#/components/responses/Error"}
   /v1/namespaces/{namespace}/schema:
@@ -110,6 +117,7 @@ paths:
       operationId: getSchema
       summary: Read the schema
       x-access: read-only
+      x-actions: [metadata, schema]
       responses:
         "200": {$ref: "#/components/responses/Schema"}
         default: {$ref: "#/components/responses/Error"}
@@ -118,6 +126,7 @@ paths:
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       summary: Add attributes, give them text indexes, or make them unfilterable
       x-access: read-write
+      x-actions: [schema]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}
@@ -130,6 +139,7 @@ paths:
       operationId: listVersions
       summary: List recent index publications with their measured recall
       x-access: read-only
+      x-actions: [metadata]
       responses:
         "200":
           description: The current version, and the publications, oldest first
@@ -148,6 +158,7 @@ paths:
       operationId: warmNamespace
       summary: Start loading the namespace into memory
       x-access: read-only
+      x-actions: [query]
       parameters:
         - {name: partition_key, in: query, schema: {type: string}, description: "Also load the rows whose partition key has this value"}
       responses:
@@ -168,6 +179,7 @@ paths:
       operationId: measureRecall
       summary: Compare the search with exact search
       x-access: read-only
+      x-actions: [query]
       requestBody:
         required: true
         content:
@@ -207,6 +219,7 @@ paths:
       operationId: beginImport
       summary: Start a bulk import
       x-access: read-write
+      x-actions: [import]
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       requestBody:
         required: true
@@ -243,6 +256,7 @@ paths:
       operationId: findImportReceipts
       summary: Find the receipts of earlier imports by content digest
       x-access: read-only
+      x-actions: [metadata, import]
       requestBody:
         required: true
         content:
@@ -275,6 +289,7 @@ paths:
       operationId: getImport
       summary: Read the progress of an import
       x-access: read-only
+      x-actions: [metadata, import]
       responses:
         "200":
           description: The stored parts while uploading; the published version when done
@@ -301,6 +316,7 @@ paths:
       operationId: cancelImport
       summary: Cancel an import
       x-access: read-write
+      x-actions: [import]
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       responses:
         "200": {$ref: "#/components/responses/Status"}
@@ -314,6 +330,7 @@ paths:
       operationId: describeImportPart
       summary: Describe a stored part
       x-access: read-only
+      x-actions: [metadata, import]
       responses:
         "200":
           description: The part
@@ -329,6 +346,7 @@ paths:
       operationId: putImportPart
       summary: Upload one part of at most 64 MiB
       x-access: read-write
+      x-actions: [import]
       parameters:
         - name: first_id
           in: query
@@ -358,6 +376,7 @@ paths:
       operationId: commitImport
       summary: Index and publish parts 0 to part_count - 1
       x-access: read-write
+      x-actions: [import]
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       requestBody:
         required: true
@@ -387,6 +406,7 @@ paths:
       operationId: extendImportSchema
       summary: Declare further attributes of an uploading import
       x-access: read-write
+      x-actions: [import]
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       requestBody:
         required: true
@@ -409,6 +429,7 @@ paths:
       operationId: abortImport
       summary: Cancel an import unless it is committed
       x-access: read-write
+      x-actions: [import]
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       responses:
         "200": {$ref: "#/components/responses/Status"}
@@ -419,6 +440,7 @@ paths:
       operationId: beginExport
       summary: Pin the current version, or that of a snapshot, for export
       x-access: read-write
+      x-actions: [export]
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       requestBody:
         content:
@@ -440,6 +462,7 @@ paths:
       operationId: findExports
       summary: Find the open exports with an output key
       x-access: read-only
+      x-actions: [metadata, export]
       requestBody:
         required: true
         content:
@@ -460,6 +483,7 @@ paths:
       operationId: getExport
       summary: Describe an export
       x-access: read-only
+      x-actions: [metadata, export]
       responses:
         "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
@@ -467,6 +491,7 @@ paths:
       operationId: finishExport
       summary: Release the pinned version
       x-access: read-write
+      x-actions: [export]
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       responses:
         "200": {$ref: "#/components/responses/Status"}
@@ -480,6 +505,7 @@ paths:
       operationId: getExportPart
       summary: Download one part
       x-access: read-only
+      x-actions: [query, export]
       responses:
         "200": {description: An encoded row batch, content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}
@@ -489,6 +515,7 @@ paths:
       operationId: listSnapshots
       summary: List the snapshots, oldest first
       x-access: read-only
+      x-actions: [metadata, export]
       responses:
         "200":
           description: The snapshots
@@ -501,6 +528,7 @@ paths:
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       summary: Keep the current version until the snapshot is released
       x-access: read-write
+      x-actions: [create_snapshot]
       requestBody:
         required: true
         content:
@@ -535,6 +563,7 @@ paths:
           schema: {type: integer, minimum: 0}
       summary: Release a snapshot
       x-access: admin
+      x-actions: [release_snapshot]
       responses:
         "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}
@@ -545,6 +574,7 @@ paths:
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       summary: Replace the rows and the schema with those of a snapshot
       x-access: admin
+      x-actions: [restore_snapshot]
       responses:
         "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Error"}
@@ -554,6 +584,7 @@ paths:
       operationId: getPurgeStatus
       summary: Return the progress of the last purge, also after the deletion of the namespace
       x-access: read-only
+      x-actions: [metadata, purge]
       responses:
         "200":
           description: The erasure proof, and what blocks it
@@ -564,6 +595,7 @@ paths:
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       summary: Start to erase all deleted and overwritten rows, also those of a deleted namespace
       x-access: admin
+      x-actions: [purge]
       responses:
         "200":
           description: The purge has started
@@ -582,6 +614,7 @@ paths:
       operationId: getStatus
       summary: Describe the nodes and one page of namespaces; needs a key without prefixes
       x-access: read-only
+      x-actions: [metrics]
       parameters:
         - $ref: "#/components/parameters/Prefix"
         - $ref: "#/components/parameters/Cursor"
@@ -596,6 +629,7 @@ paths:
       operationId: listNodes
       summary: Ask every node for its memory use and readiness; needs a key without prefixes
       x-access: read-only
+      x-actions: [metrics]
       responses:
         "200":
           description: The nodes that have answered within 5 s
@@ -633,6 +667,7 @@ paths:
       operationId: getMetrics
       summary: Read this node's metrics; needs a key without prefixes
       x-access: read-only
+      x-actions: [metrics]
       responses:
         "200":
           description: Prometheus text format

@@ -4,7 +4,7 @@ rule_files:
 scrape_configs:
   - job_name: pagevec
     scrape_interval: 15s
-    # A read-only key without namespace_prefixes. With the component `tls`, also set scheme and tls_config.
+    # A key with only the action `metrics`. With the component `tls`, also set scheme and tls_config.
     authorization:
       credentials_file: /etc/prometheus/pagevec/api-key
     kubernetes_sd_configs:

@@ -18,7 +18,7 @@ pub use export::{ExportArguments, run_export};
 #[cfg(feature = "test-support")]
 pub use import::read_file_rows;
 pub use import::{ImportArguments, run_import};
-pub use routes::create_routes;
+pub use routes::list_routes;
 
 /// Runs blocking or CPU-heavy work off the I/O threads. It starts at once, before the future is polled.
 fn run_blocking<T: Send + 'static>(

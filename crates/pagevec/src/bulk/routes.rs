@@ -1,10 +1,9 @@
 //! The import and export routes. Any node serves any request of any job.
 
+use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
 use axum::response::Response;
-use axum::routing::{get, post};
-use axum::{Json, Router};
 use bytes::Bytes;
 use pagevec_index::RowBatch;
 use pagevec_node::{
@@ -16,27 +15,35 @@ use serde_json::{Value as JsonValue, json};
 use super::formats::Matrix;
 use super::input::InputFile;
 use super::protocol::*;
-use crate::http::{
-    ApiError, ApiState, AttemptHeaders, AuditDetails, AuditSubject, Code, ReadAccess, WriteAccess,
-};
+use crate::http::{ApiError, ApiState, AttemptHeaders, AuditDetails, AuditSubject, Authorized, Code, Route};
 use crate::wire::{UpsertRows, parse_json};
 
-pub fn create_routes() -> Router<ApiState> {
-    Router::new()
-        .route("/v1/namespaces/{namespace}/imports", post(begin_import))
-        .route("/v1/namespaces/{namespace}/imports/receipts", post(find_receipts))
-        .route("/v1/namespaces/{namespace}/imports/{job_id}", get(get_import).delete(cancel_import))
-        .route(
-            "/v1/namespaces/{namespace}/imports/{job_id}/parts/{part_index}",
-            get(describe_import_part).put(put_import_part),
-        )
-        .route("/v1/namespaces/{namespace}/imports/{job_id}/schema", post(extend_import_schema))
-        .route("/v1/namespaces/{namespace}/imports/{job_id}/abort", post(abort_import))
-        .route("/v1/namespaces/{namespace}/imports/{job_id}/commit", post(commit_import))
-        .route("/v1/namespaces/{namespace}/exports", post(begin_export))
-        .route("/v1/namespaces/{namespace}/exports/find", post(find_exports))
-        .route("/v1/namespaces/{namespace}/exports/{job_id}", get(get_export).delete(finish_export))
-        .route("/v1/namespaces/{namespace}/exports/{job_id}/parts/{part_index}", get(get_export_part))
+#[rustfmt::skip]
+pub fn list_routes() -> Vec<Route> {
+    use crate::http::Action::{Export, Import, Metadata, Query};
+    vec![
+        Route::post("/v1/namespaces/{namespace}/imports", &[Import], begin_import).audit_change("begin_import"),
+        Route::post("/v1/namespaces/{namespace}/imports/receipts", &[Metadata, Import], find_receipts),
+        Route::get("/v1/namespaces/{namespace}/imports/{job_id}", &[Metadata, Import], get_import),
+        Route::delete("/v1/namespaces/{namespace}/imports/{job_id}", &[Import], cancel_import)
+            .audit_change("cancel_import"),
+        Route::get("/v1/namespaces/{namespace}/imports/{job_id}/parts/{part_index}", &[Metadata, Import], describe_import_part),
+        Route::put("/v1/namespaces/{namespace}/imports/{job_id}/parts/{part_index}", &[Import], put_import_part)
+            .audit_change("put_import_part"),
+        Route::post("/v1/namespaces/{namespace}/imports/{job_id}/schema", &[Import], extend_import_schema)
+            .audit_change("extend_import_schema"),
+        Route::post("/v1/namespaces/{namespace}/imports/{job_id}/abort", &[Import], abort_import)
+            .audit_change("cancel_import"),
+        Route::post("/v1/namespaces/{namespace}/imports/{job_id}/commit", &[Import], commit_import)
+            .audit_change("commit_import"),
+        Route::post("/v1/namespaces/{namespace}/exports", &[Export], begin_export).audit_change("begin_export"),
+        Route::post("/v1/namespaces/{namespace}/exports/find", &[Metadata, Export], find_exports),
+        Route::get("/v1/namespaces/{namespace}/exports/{job_id}", &[Metadata, Export], get_export),
+        Route::delete("/v1/namespaces/{namespace}/exports/{job_id}", &[Export], finish_export)
+            .audit_change("finish_export"),
+        Route::get("/v1/namespaces/{namespace}/exports/{job_id}/parts/{part_index}", &[Query, Export], get_export_part)
+            .audit_change("get_export_part"),
+    ]
 }
 
 #[derive(Deserialize)]
@@ -54,7 +61,7 @@ fn parse_job_path(path: JobPath) -> Result<JobParameters, ApiError> {
 
 async fn begin_import(
     State(state): State<ApiState>,
-    WriteAccess(scope): WriteAccess,
+    Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
@@ -77,7 +84,7 @@ async fn begin_import(
 
 async fn find_receipts(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
     request: Request,
 ) -> Result<Json<MatchingReceipts>, ApiError> {
     let (FindReceiptsRequest { content_digests }, _reservation) =
@@ -102,7 +109,7 @@ struct ExtendSchemaRequest {
 
 async fn extend_import_schema(
     State(state): State<ApiState>,
-    WriteAccess(scope): WriteAccess,
+    Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     path: JobPath,
     request: Request,
@@ -121,7 +128,7 @@ async fn extend_import_schema(
 
 async fn describe_import_part(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
     path: JobPath,
     parameters: Result<Query<EmptyRequest>, QueryRejection>,
 ) -> Result<Json<PartResponse>, ApiError> {
@@ -144,7 +151,7 @@ struct PartParameters {
 
 async fn put_import_part(
     State(state): State<ApiState>,
-    WriteAccess(scope): WriteAccess,
+    Authorized(scope): Authorized,
     path: JobPath,
     parameters: Result<Query<PartParameters>, QueryRejection>,
     request: Request,
@@ -202,7 +209,7 @@ fn decode_part(bytes: &[u8], first_id: Option<u64>) -> Result<RowBatch, ApiError
 
 async fn commit_import(
     State(state): State<ApiState>,
-    WriteAccess(scope): WriteAccess,
+    Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     path: JobPath,
     request: Request,
@@ -215,7 +222,7 @@ async fn commit_import(
 
 async fn get_import(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
     path: JobPath,
 ) -> Result<Json<ImportState>, ApiError> {
     Ok(Json(match state.node.get_import(&scope, parse_job_path(path)?.job_id).await? {
@@ -229,7 +236,7 @@ async fn get_import(
 
 async fn cancel_import(
     State(state): State<ApiState>,
-    WriteAccess(scope): WriteAccess,
+    Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     path: JobPath,
 ) -> Result<Json<JsonValue>, ApiError> {
@@ -244,7 +251,7 @@ struct EmptyRequest {}
 
 async fn abort_import(
     State(state): State<ApiState>,
-    WriteAccess(scope): WriteAccess,
+    Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     path: JobPath,
     request: Request,
@@ -280,10 +287,10 @@ struct BeginExportRequest {
     omit_description: bool,
 }
 
-/// Needs write access, because an export delays erasure and takes one of the namespace's job slots.
+/// A read-only key cannot do this, because an export delays erasure and takes one of the namespace's job slots.
 async fn begin_export(
     State(state): State<ApiState>,
-    WriteAccess(scope): WriteAccess,
+    Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
@@ -314,7 +321,7 @@ struct FindExportsRequest {
 
 async fn find_exports(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
     request: Request,
 ) -> Result<Json<FindExportsResponse>, ApiError> {
     let (FindExportsRequest { output_key }, _reservation) =
@@ -326,7 +333,7 @@ async fn find_exports(
 
 async fn get_export(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
     path: JobPath,
 ) -> Result<Json<ExportResponse>, ApiError> {
     Ok(describe_export(state.node.get_export(&scope, parse_job_path(path)?.job_id).await?))
@@ -346,7 +353,7 @@ impl AsRef<[u8]> for ReservedBytes {
 
 async fn get_export_part(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
     path: JobPath,
 ) -> Result<Response, ApiError> {
     let JobParameters { job_id, part_index } = parse_job_path(path)?;
@@ -359,7 +366,7 @@ async fn get_export_part(
 
 async fn finish_export(
     State(state): State<ApiState>,
-    WriteAccess(scope): WriteAccess,
+    Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     path: JobPath,
 ) -> Result<Json<JsonValue>, ApiError> {

@@ -1,6 +1,7 @@
 //! The command line.
 
 mod allocator;
+mod credentials;
 mod demo;
 mod dev;
 mod local_cluster;

@@ -10,6 +10,7 @@ use pagevec_storage::{Environment, RecordMirror, Store};
 use pagevec_vector::Cpu;
 use tokio_util::sync::CancellationToken;
 
+use super::credentials::Credentials;
 use super::process::{announce_url, listen_for_stop};
 use super::serve_arguments::ServeArguments;
 use crate::http::{self, Api, BodyReader, CodecPool, QueryObserver};
@@ -17,11 +18,10 @@ use crate::http::{self, Api, BodyReader, CodecPool, QueryObserver};
 pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
     let ServeArguments { network, requests, .. } = &arguments;
     arguments.log.install_subscriber()?;
-    let keys = network.load_api_keys()?;
+    let Credentials { keys, tls } = arguments.credentials.watch_credentials()?;
+    network.check_exposure(&keys.borrow())?;
     let store_config = arguments.store.create_store_config()?;
     let mirror_config = arguments.store.create_mirror_config()?;
-    let tls = network.tls_certificate.as_deref().zip(network.tls_key.as_deref());
-    let tls = tls.map(|(certificate, key)| http::load_tls_acceptor(certificate, key)).transpose()?;
     let metrics = http::install_metrics_recorder()?;
     let mut stop = std::pin::pin!(listen_for_stop()?);
 
@@ -77,7 +77,7 @@ pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
         query_observer,
         stopping: stopping.clone(),
     };
-    let url = format!("{}://{address}", if tls.is_some() { "https" } else { "http" });
+    let url = format!("{}://{address}", if tls.borrow().is_some() { "https" } else { "http" });
     let (version, instruction_set) = (env!("CARGO_PKG_VERSION"), Cpu::detect().get_instruction_set());
     tracing::info!(url, store = store_config.url, version, ?instruction_set, "serving");
     announce_url(&url);

@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
 
 use anyhow::Context;
 use bytesize::ByteSize;
@@ -11,6 +10,7 @@ use pagevec_cluster::Role;
 use pagevec_node::{IndexerConfig, Limits, NodeConfig, ProcessUsage};
 use pagevec_storage::{Credentials, S3Settings, StoreConfig};
 
+use super::credentials::CredentialArguments;
 use super::process::LogArguments;
 use crate::http::ApiKeys;
 
@@ -44,6 +44,8 @@ pub struct ServeArguments {
     pub store: StoreArguments,
     #[command(flatten)]
     pub network: NetworkArguments,
+    #[command(flatten)]
+    pub credentials: CredentialArguments,
     #[command(flatten)]
     pub requests: RequestArguments,
     #[command(flatten)]
@@ -106,18 +108,6 @@ pub struct NetworkArguments {
     /// Host name or IP address at which other nodes reach this one; required with a wildcard address
     #[arg(long, env = "PAGEVEC_ADVERTISE_HOST", value_name = "HOST")]
     pub advertise_host: Option<String>,
-    /// An admin bearer key for all namespaces
-    #[arg(long, env = "PAGEVEC_API_KEY", value_name = "KEY", hide_env_values = true)]
-    api_key: Option<String>,
-    /// JSON array of {name, key, access, namespace_prefixes}
-    #[arg(long, env = "PAGEVEC_API_KEYS_FILE", value_name = "FILE")]
-    api_keys_file: Option<PathBuf>,
-    /// PEM certificate chain; the node then serves HTTPS only
-    #[arg(long, env = "PAGEVEC_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
-    pub tls_certificate: Option<PathBuf>,
-    /// PEM private key of the certificate
-    #[arg(long, env = "PAGEVEC_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
-    pub tls_key: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -291,23 +281,14 @@ impl ConnectionArguments {
 }
 
 impl NetworkArguments {
-    /// Loads the keys, and refuses to expose a node that has none.
-    pub fn load_api_keys(&self) -> anyhow::Result<ApiKeys> {
-        let mut keys = ApiKeys::default();
-        if let Some(key) = &self.api_key {
-            keys.add_unrestricted_key(key).context("--api-key")?;
-        }
-        if let Some(path) = &self.api_keys_file {
-            let describe_file = || format!("--api-keys-file {}", path.display());
-            let json = std::fs::read_to_string(path).with_context(describe_file)?;
-            keys.add_keys_from_json(&json).with_context(describe_file)?;
-        }
+    /// Refuses to expose a node that has no keys.
+    pub fn check_exposure(&self, keys: &ApiKeys) -> anyhow::Result<()> {
         anyhow::ensure!(
             !keys.is_empty() || self.listen.ip().is_loopback(),
             "--listen {} is not a loopback address, so the node needs --api-key or --api-keys-file",
             self.listen
         );
-        Ok(keys)
+        Ok(())
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::extract::Request;
 use metrics_exporter_prometheus::PrometheusHandle;
 use pagevec_node::Node;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::{ApiError, ApiKeys, BodyReader, CodecPool, QueryObserver, RequestBody};
@@ -17,7 +18,7 @@ pub struct Api {
     pub node: Arc<Node>,
     /// Equal for the nodes that reach one bucket at one location, also after a restart.
     pub bucket_id: String,
-    pub keys: ApiKeys,
+    pub keys: watch::Receiver<ApiKeys>,
     pub requires_idempotency_key: bool,
     pub body_reader: BodyReader,
     /// Separate, so that slow uploads of writes cannot delay queries.

@@ -2,13 +2,13 @@
 
 use std::sync::{Arc, OnceLock};
 
-use axum::extract::rejection::RawPathParamsRejection;
-use axum::extract::{MatchedPath, RawPathParams, Request, State};
+use axum::extract::{RawPathParams, Request, State};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use pagevec_node::{AUDIT_LOG_TARGET, ErrorCode, WriteOutcome};
 
-use super::{ApiError, ApiState, Code};
+use super::extractors::{find_namespace, find_parameter};
+use super::{ApiError, Authenticated, Code};
 
 /// The names in the body of an audited request. A handler sets them first, so the line has them without a response too.
 #[derive(Default)]
@@ -56,27 +56,6 @@ impl AuditDetails {
     }
 }
 
-pub(super) fn find_operation(method: &str, route: &str) -> Option<&'static str> {
-    Some(match (method, route.split_once("{namespace}")?.1) {
-        ("POST", "") => "write",
-        ("DELETE", "") => "delete_namespace",
-        ("POST", "/schema") => "update_schema",
-        ("POST", "/imports") => "begin_import",
-        ("PUT", "/imports/{job_id}/parts/{part_index}") => "put_import_part",
-        ("POST", "/imports/{job_id}/commit") => "commit_import",
-        ("POST", "/imports/{job_id}/schema") => "extend_import_schema",
-        ("DELETE", "/imports/{job_id}") | ("POST", "/imports/{job_id}/abort") => "cancel_import",
-        ("POST", "/exports") => "begin_export",
-        ("GET", "/exports/{job_id}/parts/{part_index}") => "get_export_part",
-        ("DELETE", "/exports/{job_id}") => "finish_export",
-        ("POST", "/snapshots") => "create_snapshot",
-        ("DELETE", "/snapshots/{snapshot}") => "release_snapshot",
-        ("POST", "/snapshots/{snapshot}/restore") => "restore_snapshot",
-        ("POST", "/purge") => "purge",
-        _ => return None,
-    })
-}
-
 /// Is logged when it is dropped, so that a client cannot avoid the line by closing its connection.
 struct AuditLine<'a> {
     key_name: &'a str,
@@ -105,24 +84,18 @@ impl Drop for AuditLine<'_> {
 
 /// Middleware that logs the audited requests which succeed, or whose outcome is unknown.
 pub async fn audit_request(
-    State(state): State<ApiState>,
-    route: MatchedPath,
-    parameters: Result<RawPathParams, RawPathParamsRejection>,
+    State(operation): State<&'static str>,
+    Authenticated(principal): Authenticated,
+    parameters: RawPathParams,
     mut request: Request,
     next: Next,
 ) -> Response {
-    let operation = find_operation(request.method().as_str(), route.as_str());
-    let principal = operation.and_then(|_| state.keys.authenticate_request(request.headers()).ok());
-    let (Some(operation), Some(principal), Ok(parameters)) = (operation, principal, parameters) else {
-        return next.run(request).await;
-    };
-    let find_parameter = |name| parameters.iter().find(|(other, _)| *other == name).map(|(_, value)| value);
-    let job_id = find_parameter("job_id").and_then(|text| text.parse().ok());
-    let snapshot = find_parameter("snapshot").map(str::to_owned);
+    let job_id = find_parameter(&parameters, "job_id").and_then(|text| text.parse().ok());
+    let snapshot = find_parameter(&parameters, "snapshot").map(str::to_owned);
     let mut line = AuditLine {
         key_name: principal.get_name(),
         operation,
-        namespace: super::extractors::unescape_namespace(find_parameter("namespace").unwrap_or_default()),
+        namespace: find_namespace(&parameters).unwrap_or_default(),
         outcome: Some("unknown"),
         subject: request.extensions_mut().get_or_insert_default::<Arc<AuditSubject>>().clone(),
         details: AuditDetails { job_id, snapshot: snapshot.clone(), ..AuditDetails::default() },

@@ -11,7 +11,6 @@ use pagevec_node::WriteIdentity;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::audit::find_operation;
 use super::{ApiError, ApiState};
 use crate::wire::parse_json;
 
@@ -84,7 +83,6 @@ impl FromRequestParts<ApiState> for AttemptHeaders {
 /// that error must not deny the effect of an earlier one, which can also commit later.
 pub async fn report_failed_retry(
     attempt: Result<AttemptHeaders, ApiError>,
-    route: MatchedPath,
     request: Request,
     next: Next,
 ) -> Response {
@@ -92,9 +90,8 @@ pub async fn report_failed_retry(
     // The transport of the asynchronous Python SDK repeats a `DELETE` by itself, without the mark.
     let may_lack_mark = method == Method::DELETE
         && request.headers().get("x-stainless-async").is_some_and(|value| value != "false");
-    let is_retried_mutation = attempt.is_ok_and(|attempt| attempt.0.is_retry || may_lack_mark)
-        && method != Method::GET
-        && find_operation(method.as_str(), route.as_str()).is_some();
+    let is_retried_mutation =
+        attempt.is_ok_and(|attempt| attempt.0.is_retry || may_lack_mark) && method != Method::GET;
     let response = next.run(request).await;
     match response.extensions().get::<ApiError>() {
         Some(error) if is_retried_mutation && error.is_specific_to_attempt() => {

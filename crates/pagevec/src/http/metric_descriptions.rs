@@ -46,6 +46,7 @@ const COUNTERS: &[(&str, &str)] = &[
 ];
 
 const LABELED_COUNTERS: &[(&str, &str)] = &[
+    ("pagevec_credential_reloads_total", "Reloads of the API keys or the TLS certificate, by outcome"),
     ("pagevec_http_requests_total", "HTTP requests by route, status and error code"),
     ("pagevec_mirror_reads_total", "Reads of mirrored records. All but hits go to the main bucket"),
     ("pagevec_mirror_requested_bytes_total", "Bytes of range reads and writes of the record mirror"),

@@ -20,7 +20,7 @@ use hyper_util::service::TowerToHyperService;
 use pagevec_storage::WakeFilter;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
@@ -65,7 +65,7 @@ pub fn load_tls_acceptor(certificate_path: &Path, key_path: &Path) -> anyhow::Re
 /// Serves `router` until `stop` completes, then waits up to `drain_timeout` for the requests in progress.
 pub async fn serve_connections(
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: watch::Receiver<Option<TlsAcceptor>>,
     router: Router,
     stop: impl Future<Output = ()>,
     drain_timeout: Duration,
@@ -83,7 +83,9 @@ pub async fn serve_connections(
                     continue;
                 }
             };
-            let (tls, router, watcher) = (tls.clone(), router.clone(), connections.watcher());
+            let tls = tls.borrow().clone();
+            let router = router.clone();
+            let watcher = connections.watcher();
             let buffer = BufferAccount::new(buffer_limits.clone());
             tokio::spawn(async move {
                 let _permit = permit;

@@ -8,7 +8,7 @@ use super::copy::{parse_copy_body, parse_copy_source};
 use super::patches::{PatchByFilter, PatchColumns, PatchRows};
 use super::upserts::{UpsertColumns, UpsertRows, WireId};
 use super::{ExactJson, parse_filter, parse_json};
-use crate::http::ApiError;
+use crate::http::{Action, ApiError};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,6 +40,8 @@ pub struct ParsedWrite {
     /// The namespace to copy. If it is set, no other field is.
     pub copy_source: Option<String>,
     pub request: WriteRequest,
+    /// The key needs all of them.
+    pub required_actions: Vec<Action>,
     pub returns_affected_ids: bool,
     /// Whether to wait for indexing instead of refusing the write when the log is full.
     pub waits_for_backlog: bool,
@@ -50,7 +52,11 @@ pub fn parse_write(bytes: &[u8]) -> Result<ParsedWrite, ApiError> {
     let body: WriteBody = parse_json(bytes)?;
     if body.copy_from_namespace.is_some() || body.source_namespace.is_some() {
         let parse_source = if body.source_namespace.is_some() { parse_copy_source } else { parse_copy_body };
-        return Ok(ParsedWrite { copy_source: Some(parse_source(bytes)?), ..ParsedWrite::default() });
+        return Ok(ParsedWrite {
+            copy_source: Some(parse_source(bytes)?),
+            required_actions: vec![Action::Import],
+            ..ParsedWrite::default()
+        });
     }
     let upserts = match (body.upsert_rows, body.upsert_columns) {
         (Some(_), Some(_)) => {
@@ -70,12 +76,14 @@ pub fn parse_write(bytes: &[u8]) -> Result<ParsedWrite, ApiError> {
     let filter_patch =
         body.patch_by_filter.map(|wire| wire.into_filter_patch(allows_partial_patch)).transpose()?;
     let has_patches = patches.is_some() || filter_patch.is_some();
-    if upserts.is_none()
-        && !has_patches
-        && body.deletes.is_none()
-        && body.delete_by_filter.is_none()
-        && body.schema.is_none()
-    {
+    let used_actions = [
+        upserts.is_some().then_some(Action::Upsert),
+        has_patches.then_some(Action::Patch),
+        (body.deletes.is_some() || body.delete_by_filter.is_some()).then_some(Action::Delete),
+        body.schema.is_some().then_some(Action::Schema),
+    ];
+    let required_actions = Vec::from_iter(used_actions.into_iter().flatten());
+    if required_actions.is_empty() {
         return Err(ApiError::invalid(
             "a write needs upsert_rows, upsert_columns, patch_rows, patch_columns, patch_by_filter, deletes, \
              delete_by_filter or schema",
@@ -121,6 +129,7 @@ pub fn parse_write(bytes: &[u8]) -> Result<ParsedWrite, ApiError> {
             omits_matched_ids: body.return_affected_ids != Some(true),
             ..declaration
         },
+        required_actions,
         copy_source: None,
         returns_affected_ids: body.return_affected_ids == Some(true),
         waits_for_backlog: has_patches

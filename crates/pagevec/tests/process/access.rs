@@ -1,13 +1,67 @@
 //! API keys and TLS.
 
-use reqwest::Method;
-use serde_json::json;
+use std::path::PathBuf;
 
-use crate::support::{Api, Node, Reply, create_command, create_serve_command, expect_failure, start_store};
+use pagevec_store::TestStore;
+use reqwest::Method;
+use rustix::process::Signal;
+use serde_json::{Value as Json, json};
+use tempfile::TempDir;
+
+use crate::support::{
+    Api, Node, Reply, create_command, create_serve_command, expect_failure, send_signal, start_store,
+    wait_until,
+};
 
 pub const ADMIN_KEY: &str = "dummy-admin-key-0000";
 const READER_KEY: &str = "dummy-reader-key-0000";
 const WRITER_KEY: &str = "dummy-writer-key-0000";
+
+pub fn create_key(name: &str) -> &'static str {
+    format!("dummy-{name}-key-00000000").leak()
+}
+
+/// Returns the entry of a keys file with the further `fields`.
+pub fn create_entry(name: &str, mut fields: Json) -> Json {
+    fields["name"] = name.into();
+    fields["key"] = create_key(name).into();
+    fields
+}
+
+/// A node with a keys file and `ADMIN_KEY`, whose log is a file of JSON lines.
+pub struct KeyedNode {
+    pub node: Node,
+    pub admin: Api,
+    pub directory: TempDir,
+    _store: TestStore,
+}
+
+impl KeyedNode {
+    pub async fn start(entries: Json, flags: &[&str]) -> Self {
+        let store = start_store();
+        let directory = tempfile::tempdir().unwrap();
+        let keys_path = directory.path().join("keys.json");
+        std::fs::write(&keys_path, entries.to_string()).unwrap();
+        let mut command = create_serve_command(&store, flags);
+        command.args(["--api-key", ADMIN_KEY, "--log-format", "json", "--api-keys-file"]).arg(keys_path);
+        command.stderr(std::fs::File::create(directory.path().join("log")).unwrap());
+        let node = Node::spawn(&mut command).await;
+        Self { admin: node.api.with_key(ADMIN_KEY), node, directory, _store: store }
+    }
+
+    pub fn create_client(&self, key_name: &str) -> Api {
+        self.node.api.with_key(create_key(key_name))
+    }
+
+    pub fn read_log(&self) -> String {
+        std::fs::read_to_string(self.directory.path().join("log")).unwrap()
+    }
+
+    fn reload_keys(&self, text: impl ToString) {
+        std::fs::write(self.directory.path().join("keys.json"), text.to_string()).unwrap();
+        send_signal(&self.node.child, Signal::HUP);
+    }
+}
 
 #[tokio::test]
 async fn keys_are_limited_by_access_and_prefix() {
@@ -94,4 +148,111 @@ async fn tls_serves_clients_that_trust_the_certificate() {
     assert!(expect_failure(&mut command).await.contains("unauthorized"));
     let output = command.env("PAGEVEC_API_KEY", ADMIN_KEY).output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
+}
+
+#[tokio::test]
+async fn a_write_needs_the_action_of_each_of_its_fields() {
+    let actions = ["upsert", "patch", "delete", "schema", "import"];
+    let mut entries = actions.map(|action| create_entry(action, json!({"actions": [action]}))).to_vec();
+    entries.push(create_entry("copier", json!({"actions": ["import", "export"]})));
+    let node = KeyedNode::start(entries.into(), &[]).await;
+    node.admin.upsert_row("docs", 1).await.expect_success();
+    let filter = json!(["id", "Eq", 9]);
+    for (required_action, body) in [
+        ("upsert", json!({"upsert_rows": [{"id": 2, "vector": [1, 2]}]})),
+        ("upsert", json!({"upsert_columns": {"id": [3], "vector": [[1, 3]]}})),
+        ("patch", json!({"patch_rows": [{"id": 1, "tag": "a"}]})),
+        ("patch", json!({"patch_columns": {"id": [1], "tag": ["b"]}})),
+        ("patch", json!({"patch_by_filter": {"filters": filter, "patch": {"tag": "c"}}})),
+        ("delete", json!({"deletes": [2]})),
+        ("delete", json!({"delete_by_filter": filter})),
+        ("schema", json!({"schema": {"title": "string"}})),
+    ] {
+        for action in actions {
+            let reply = node.create_client(action).post_body("docs", &body).await;
+            if action == required_action {
+                reply.expect_success();
+            } else {
+                reply.expect_error(403, "forbidden", &format!("lacks the action {required_action}"));
+            }
+        }
+    }
+    let body = json!({"patch_rows": [{"id": 3, "tag": "d"}], "deletes": [1]});
+    node.create_client("patch").post_body("docs", body).await.expect_error(403, "forbidden", "delete");
+    assert_eq!(node.admin.count_rows("docs").await.expect_success()["aggregations"]["count"], 2);
+
+    let body = json!({"copy_from_namespace": "docs"});
+    node.create_client("upsert").post_body("copy", &body).await.expect_error(403, "forbidden", "import");
+    node.create_client("import").post_body("copy", &body).await.expect_error(403, "forbidden", "export");
+    node.create_client("copier").post_body("copy", &body).await.expect_success();
+}
+
+#[tokio::test]
+async fn the_import_and_export_commands_need_only_their_action() {
+    let entries = ["import", "export"].map(|action| create_entry(action, json!({"actions": [action]})));
+    let node = KeyedNode::start(entries.to_vec().into(), &[]).await;
+    let input_path = node.directory.path().join("rows.jsonl");
+    std::fs::write(&input_path, json!({"id": 1, "vector": [1, 2]}).to_string()).unwrap();
+    for (action, path) in [("import", input_path), ("export", node.directory.path().join("output"))] {
+        let mut command = create_command();
+        command.args([action, "--url", &node.admin.url, "--namespace", "docs"]).arg(path);
+        let output = command.env("PAGEVEC_API_KEY", create_key(action)).output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+#[tokio::test]
+async fn sighup_reloads_the_keys_unless_the_file_is_invalid() {
+    let create_reader =
+        |name, expires_at| create_entry(name, json!({"access": "read-only", "expires_at": expires_at}));
+    let entries = json!([create_reader("old", None), create_reader("expired", Some("2020-01-01T00:00:00Z"))]);
+    let node = KeyedNode::start(entries, &[]).await;
+    let list_namespaces = async |name| node.create_client(name).get_path("/v1/namespaces").await;
+    list_namespaces("old").await.expect_success();
+    list_namespaces("expired").await.expect_error(401, "unauthorized", "expired at 2020-01-01T00:00:00Z");
+
+    for (text, cause) in [("[]", "contains no keys"), (r#"[{"name": "new", "key": "dummy-"#, "invalid JSON")]
+    {
+        node.reload_keys(text);
+        wait_until("the node logs the cause", async || node.read_log().contains(cause)).await;
+        list_namespaces("old").await.expect_success();
+        list_namespaces("new").await.expect_error(401, "unauthorized", "not valid");
+    }
+    node.reload_keys(json!([create_reader("new", Some("2999-01-01T00:00:00Z"))]));
+    wait_until("the new key is valid", async || list_namespaces("new").await.status == 200).await;
+    list_namespaces("old").await.expect_error(401, "unauthorized", "not valid");
+    let metrics = node.admin.get_path("/metrics").await.expect_success();
+    let series = r#"pagevec_credential_reloads_total{credential="api_keys",outcome="error"} 2"#;
+    assert!(metrics.as_str().unwrap().contains(series), "{metrics}");
+    assert!(!node.read_log().contains("dummy-"));
+}
+
+#[tokio::test]
+async fn sighup_reloads_the_certificate_unless_it_is_invalid() {
+    let directory = tempfile::tempdir().unwrap();
+    let [certificate_path, key_path]: [PathBuf; 2] =
+        ["certificate.pem", "key.pem"].map(|name| directory.path().join(name));
+    let [old, new] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap());
+    std::fs::write(&certificate_path, old.cert.pem()).unwrap();
+    std::fs::write(&key_path, old.signing_key.serialize_pem()).unwrap();
+    let flags =
+        ["--tls-certificate", certificate_path.to_str().unwrap(), "--tls-key", key_path.to_str().unwrap()];
+    let node = KeyedNode::start(json!([create_entry("old", json!({"access": "admin"}))]), &flags).await;
+    let connect_client = |certificate: &rcgen::Certificate| {
+        let certificate = reqwest::Certificate::from_der(certificate.der()).unwrap();
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([certificate]).build().unwrap();
+        Api { http, ..node.create_client("new") }
+    };
+
+    // The certificate does not match the key, which must not delay the reload of the API keys.
+    std::fs::write(&certificate_path, new.cert.pem()).unwrap();
+    node.reload_keys(json!([create_entry("new", json!({"access": "admin"}))]));
+    wait_until("the node logs the cause", async || node.read_log().contains("not a valid pair")).await;
+    connect_client(&old.cert).get_path("/v1/namespaces").await.expect_success();
+
+    std::fs::write(&key_path, new.signing_key.serialize_pem()).unwrap();
+    send_signal(&node.node.child, Signal::HUP);
+    wait_until("the new certificate is served", async || connect_client(&new.cert).is_listening().await)
+        .await;
+    assert!(!connect_client(&old.cert).is_listening().await);
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use reqwest::Method;
 use serde_json::{Value as Json, json};
 
-use crate::access::ADMIN_KEY;
+use crate::access::{ADMIN_KEY, KeyedNode, create_entry};
 use crate::support::{Node, Reply, start_store};
 
 const READER_KEY: &str = "dummy-reader-key-0000";
@@ -23,10 +23,14 @@ fn load_paths() -> serde_json::Map<String, Json> {
 fn the_document_lists_exactly_the_routed_paths() {
     let routed: BTreeSet<_> = ROUTE_SOURCES
         .iter()
-        .flat_map(|source| source.split(".route(").skip(1))
+        .flat_map(|source| source.split(" Route::").skip(1))
         .map(|call| call.split('"').nth(1).unwrap().to_owned())
         .collect();
     assert_eq!(routed, load_paths().keys().cloned().collect());
+}
+
+fn create_path(template: &str) -> String {
+    Vec::from_iter(template.split('/').map(|part| if part.starts_with('{') { "1" } else { part })).join("/")
 }
 
 #[tokio::test]
@@ -41,9 +45,7 @@ async fn each_route_has_the_documented_methods_and_access() {
     let node =
         Node::start(&store, &["--api-key", ADMIN_KEY, "--api-keys-file", keys_path.to_str().unwrap()]).await;
     for (template, operations) in load_paths() {
-        let segments: Vec<_> =
-            template.split('/').map(|part| if part.starts_with('{') { "1" } else { part }).collect();
-        let path = segments.join("/");
+        let path = create_path(&template);
         for method in [Method::GET, Method::POST, Method::PUT, Method::PATCH, Method::DELETE] {
             let mut statuses = Vec::new();
             for api in [
@@ -66,6 +68,28 @@ async fn each_route_has_the_documented_methods_and_access() {
                 operations[method.as_str().to_lowercase()]["x-access"].as_str(),
                 "{method} {template}"
             );
+        }
+    }
+}
+
+#[tokio::test]
+async fn each_route_admits_exactly_the_documented_actions() {
+    let actions = "query metadata metrics upsert patch delete schema import export create_snapshot delete_namespace \
+                   release_snapshot restore_snapshot purge admin";
+    let entries = actions.split(' ').map(|action| create_entry(action, json!({"actions": [action]})));
+    let node = KeyedNode::start(entries.collect(), &[]).await;
+    for (template, operations) in load_paths() {
+        let operations = operations.as_object().unwrap().iter();
+        for (method, operation) in operations.filter(|(_, operation)| operation["x-access"].is_string()) {
+            let method: Method = method.to_uppercase().parse().unwrap();
+            for action in actions.split(' ') {
+                let request =
+                    node.create_client(action).create_request(method.clone(), &create_path(&template));
+                let is_documented = operation["x-access"] == "public"
+                    || operation["x-actions"].as_array().unwrap().contains(&action.into());
+                let status = Reply::receive(request).await.status;
+                assert_eq!(status != 403, is_documented, "{method} {template} with {action}: {status}");
+            }
         }
     }
 }

@@ -6,66 +6,68 @@ mod query;
 mod retention;
 mod write;
 
+use axum::handler::Handler;
 use axum::http::{Method, Uri};
-use axum::routing::{delete, get, post};
 use axum::{Router, middleware};
 
 pub(super) use self::namespaces::widen_recall;
-use super::audit::audit_request;
-use super::guards::{refuse_foreign_host, refuse_ignored_input};
-use super::idempotency::report_failed_retry;
+use super::Action::*;
+use super::guards::refuse_foreign_host;
 use super::query_observer::observe_query;
 use super::telemetry::observe_request;
-use super::{ApiError, ApiState, Code, WriteAccess};
+use super::{ApiError, ApiState, Code, Route};
+
+#[rustfmt::skip]
+fn list_routes(state: &ApiState) -> Vec<Route> {
+    let query_namespace = query::query_namespace.layer(middleware::from_fn_with_state(state.clone(), observe_query));
+    vec![
+        // The handler checks the actions that the body needs.
+        Route::post("/v2/namespaces/{namespace}", &[Upsert, Patch, Delete, Schema, Import], write::write_rows)
+            .audit_change("write"),
+        Route::delete("/v2/namespaces/{namespace}", &[DeleteNamespace], retention::delete_namespace)
+            .audit_change("delete_namespace"),
+        Route::post("/v2/namespaces/{namespace}/query", &[Query], query_namespace),
+        Route::get("/v2/namespaces/{namespace}/metadata", &[Metadata, Import], namespaces::get_metadata),
+        Route::get("/v1/namespaces", &[Metadata], namespaces::list_namespaces).allow_prefixed_keys(),
+        Route::get("/v1/namespaces/{namespace}/metadata", &[Metadata, Import], namespaces::get_metadata),
+        Route::patch("/v1/namespaces/{namespace}/metadata", &[Schema], refuse_metadata_update),
+        Route::get("/v1/namespaces/{namespace}/schema", &[Metadata, Schema], namespaces::get_schema),
+        Route::post("/v1/namespaces/{namespace}/schema", &[Schema], write::update_schema)
+            .audit_change("update_schema"),
+        Route::get("/v1/namespaces/{namespace}/versions", &[Metadata], namespaces::list_versions),
+        Route::get("/v1/namespaces/{namespace}/hint_cache_warm", &[Query], namespaces::warm_namespace),
+        Route::post("/v1/namespaces/{namespace}/_debug/recall", &[Query], query::measure_recall),
+        Route::get("/v1/namespaces/{namespace}/snapshots", &[Metadata, Export], retention::list_snapshots),
+        Route::post("/v1/namespaces/{namespace}/snapshots", &[CreateSnapshot], retention::create_snapshot)
+            .audit_change("create_snapshot"),
+        Route::delete("/v1/namespaces/{namespace}/snapshots/{snapshot}", &[ReleaseSnapshot], retention::release_snapshot)
+            .audit_change("release_snapshot"),
+        Route::post("/v1/namespaces/{namespace}/snapshots/{snapshot}/restore", &[RestoreSnapshot], retention::restore_snapshot)
+            .audit_change("restore_snapshot"),
+        Route::get("/v1/namespaces/{namespace}/purge", &[Metadata, Purge], retention::get_purge_status),
+        Route::post("/v1/namespaces/{namespace}/purge", &[Purge], retention::purge_namespace).audit_change("purge"),
+        Route::get("/v1/status", &[Metrics], operations::get_status),
+        Route::get("/v1/nodes", &[Metrics], operations::list_nodes),
+        Route::get("/metrics", &[Metrics], operations::render_metrics),
+        Route::get("/healthz", &[], operations::check_health).allow_any_client(),
+        Route::get("/readyz", &[], operations::check_readiness).allow_any_client(),
+    ]
+}
 
 /// Returns the router of a node.
 pub fn create_router(state: ApiState) -> Router {
-    let mut router = Router::new()
-        .route("/v2/namespaces/{namespace}", post(write::write_rows).delete(retention::delete_namespace))
-        .route("/v1/namespaces/{namespace}/schema", post(write::update_schema))
-        .route(
-            "/v2/namespaces/{namespace}/query",
-            post(query::query_namespace)
-                .route_layer(middleware::from_fn_with_state(state.clone(), observe_query)),
-        )
-        .route("/v2/namespaces/{namespace}/metadata", get(namespaces::get_metadata))
-        .route("/v1/namespaces", get(namespaces::list_namespaces))
-        .route(
-            "/v1/namespaces/{namespace}/metadata",
-            get(namespaces::get_metadata).patch(refuse_metadata_update),
-        )
-        .route("/v1/namespaces/{namespace}/schema", get(namespaces::get_schema))
-        .route("/v1/namespaces/{namespace}/versions", get(namespaces::list_versions))
-        .route("/v1/namespaces/{namespace}/hint_cache_warm", get(namespaces::warm_namespace))
-        .route("/v1/namespaces/{namespace}/_debug/recall", post(query::measure_recall))
-        .route(
-            "/v1/namespaces/{namespace}/snapshots",
-            get(retention::list_snapshots).post(retention::create_snapshot),
-        )
-        .route("/v1/namespaces/{namespace}/snapshots/{snapshot}", delete(retention::release_snapshot))
-        .route("/v1/namespaces/{namespace}/snapshots/{snapshot}/restore", post(retention::restore_snapshot))
-        .route(
-            "/v1/namespaces/{namespace}/purge",
-            post(retention::purge_namespace).get(retention::get_purge_status),
-        )
-        .route("/v1/status", get(operations::get_status))
-        .route("/v1/nodes", get(operations::list_nodes))
-        .route("/healthz", get(operations::check_health))
-        .route("/readyz", get(operations::check_readiness))
-        .route("/metrics", get(operations::render_metrics))
-        .merge(crate::bulk::create_routes())
-        .route_layer(middleware::from_fn_with_state(state.clone(), report_failed_retry))
-        .route_layer(middleware::from_fn_with_state(state.clone(), audit_request))
-        .route_layer(middleware::map_request(refuse_ignored_input))
+    let routes = list_routes(&state).into_iter().chain(crate::bulk::list_routes());
+    let mut router = routes
+        .fold(Router::new(), |router, route| router.route(route.path, route.into_method_router(&state)))
         .fallback(refuse_route)
         .method_not_allowed_fallback(refuse_method);
-    if state.keys.is_empty() {
+    if state.keys.borrow().is_empty() {
         router = router.layer(middleware::map_request(refuse_foreign_host));
     }
     router.layer(middleware::from_fn(observe_request)).with_state(state)
 }
 
-async fn refuse_metadata_update(_: WriteAccess) -> ApiError {
+async fn refuse_metadata_update() -> ApiError {
     ApiError::unsupported("updating metadata (read_only, pinning) is not supported")
 }
 

@@ -12,8 +12,8 @@ use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
 
 use super::retention::describe_purge;
-use crate::http::auth::Principal;
-use crate::http::{ApiError, ApiState, Authenticated, ReadAccess};
+use crate::http::principal::Principal;
+use crate::http::{ApiError, ApiState, Authenticated, Authorized};
 use crate::wire::{FailedNamespace, check_row_count};
 
 const MAX_PAGE_SIZE: usize = 1000;
@@ -94,7 +94,7 @@ async fn describe_and_request_flush(
 
 pub async fn get_metadata(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
 ) -> Result<Json<JsonValue>, ApiError> {
     let description = describe_and_request_flush(&state, &scope).await?;
     let NamespaceDescription { unindexed_bytes, unindexed_row_count, .. } = description;
@@ -129,14 +129,14 @@ pub async fn get_metadata(
 
 pub async fn get_schema(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
 ) -> Result<Json<JsonValue>, ApiError> {
     Ok(Json(state.node.describe_namespace(&scope).await?.schema.to_json()))
 }
 
 pub async fn list_versions(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
 ) -> Result<Json<JsonValue>, ApiError> {
     let description = describe_and_request_flush(&state, &scope).await?;
     let versions = description.publications.iter().map(|publication| {
@@ -168,7 +168,7 @@ pub struct WarmingParameters {
 
 pub async fn warm_namespace(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
     parameters: Result<Query<WarmingParameters>, QueryRejection>,
 ) -> Result<(StatusCode, Json<JsonValue>), ApiError> {
     let Query(parameters) = parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?;

@@ -32,22 +32,13 @@ pub async fn check_readiness(State(state): State<ApiState>) -> Result<Json<JsonV
     Ok(Json(json!({"status": "OK"})))
 }
 
-pub async fn render_metrics(
-    State(state): State<ApiState>,
-    Authenticated(principal): Authenticated,
-) -> Result<impl IntoResponse, ApiError> {
-    // Labels name namespaces.
-    principal.require_all_namespaces()?;
+pub async fn render_metrics(State(state): State<ApiState>) -> impl IntoResponse {
     let text = state.metrics.render() + &render_state_metrics(&state.node);
-    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
 }
 
-pub async fn list_nodes(
-    State(state): State<ApiState>,
-    Authenticated(principal): Authenticated,
-) -> Result<Json<NodeList>, ApiError> {
-    principal.require_all_namespaces()?;
-    Ok(Json(NodeList { nodes: state.node.collect_node_health().await }))
+pub async fn list_nodes(State(state): State<ApiState>) -> Json<NodeList> {
+    Json(NodeList { nodes: state.node.collect_node_health().await })
 }
 
 pub async fn get_status(
@@ -55,7 +46,6 @@ pub async fn get_status(
     Authenticated(principal): Authenticated,
     parameters: Result<Query<PageParameters>, QueryRejection>,
 ) -> Result<Json<Status>, ApiError> {
-    principal.require_all_namespaces()?;
     let node = &state.node;
     let page = list_covered_namespaces(node, &principal, parameters).await?;
     let principal_name = principal.get_name();

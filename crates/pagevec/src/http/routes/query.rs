@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use crate::http::response::ResponseEncoder;
 use crate::http::result_memory::QueryResources;
-use crate::http::{ApiError, ApiState, ReadAccess};
+use crate::http::{ApiError, ApiState, Authorized};
 use crate::wire::{
     ParsedQuery, ParsedRecall, Projection, QueryResponse, QueryResult, WireRows, parse_query, parse_recall,
 };
@@ -27,7 +27,7 @@ const MAX_INLINE_FILTER_BYTES: usize = 512 << 10;
 
 pub async fn query_namespace(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
     request: Request,
 ) -> Result<Response, ApiError> {
     let start_time = Instant::now();
@@ -142,7 +142,7 @@ struct GroundTruth {
 
 pub async fn measure_recall(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
     request: Request,
 ) -> Result<Response, ApiError> {
     let encoder = ResponseEncoder::new(request.headers());

@@ -11,7 +11,7 @@ use serde_json::{Value as JsonValue, json};
 use super::namespaces::format_time;
 use crate::http::audit::AuditSubject;
 use crate::http::idempotency::AttemptHeaders;
-use crate::http::{AdminAccess, ApiError, ApiState, AuditDetails, ReadAccess, WriteAccess};
+use crate::http::{ApiError, ApiState, AuditDetails, Authorized};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,7 +46,7 @@ fn describe_snapshot(snapshot: SnapshotDescription) -> JsonValue {
 
 pub async fn delete_namespace(
     State(state): State<ApiState>,
-    WriteAccess(scope): WriteAccess,
+    Authorized(scope): Authorized,
     attempt: AttemptHeaders,
 ) -> Result<Response, ApiError> {
     let identity = Some(attempt.identify_write(&[]));
@@ -70,7 +70,7 @@ pub async fn delete_namespace(
 
 pub async fn create_snapshot(
     State(state): State<ApiState>,
-    WriteAccess(scope): WriteAccess,
+    Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
@@ -85,7 +85,7 @@ pub async fn create_snapshot(
 
 pub async fn list_snapshots(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
 ) -> Result<Json<JsonValue>, ApiError> {
     let snapshots = state.node.get_retention_service().list_snapshots(scope.get_namespace()).await?;
     Ok(Json(json!({"snapshots": snapshots.into_iter().map(describe_snapshot).collect::<Vec<_>>()})))
@@ -97,7 +97,7 @@ fn create_version_response(version: u64) -> Response {
 
 pub async fn release_snapshot(
     State(state): State<ApiState>,
-    AdminAccess(scope): AdminAccess,
+    Authorized(scope): Authorized,
     path: SnapshotPath,
     parameters: Result<Query<ReleaseParameters>, QueryRejection>,
     attempt: AttemptHeaders,
@@ -121,7 +121,7 @@ pub async fn release_snapshot(
 
 pub async fn restore_snapshot(
     State(state): State<ApiState>,
-    AdminAccess(scope): AdminAccess,
+    Authorized(scope): Authorized,
     path: SnapshotPath,
     attempt: AttemptHeaders,
     request: Request,
@@ -135,7 +135,7 @@ pub async fn restore_snapshot(
 
 pub async fn purge_namespace(
     State(state): State<ApiState>,
-    AdminAccess(scope): AdminAccess,
+    Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
@@ -163,7 +163,7 @@ pub(super) fn describe_purge(status: PurgeStatus) -> JsonValue {
 
 pub async fn get_purge_status(
     State(state): State<ApiState>,
-    ReadAccess(scope): ReadAccess,
+    Authorized(scope): Authorized,
 ) -> Result<Json<JsonValue>, ApiError> {
     Ok(Json(describe_purge(
         state.node.get_retention_service().get_purge_status(scope.get_namespace()).await?,

@@ -10,10 +10,9 @@ use pagevec_node::{ErrorCode, MemoryClass, Node, Scope, WriteIdentity};
 use serde_json::json;
 
 use crate::http::audit::AuditSubject;
-use crate::http::auth::Access;
 use crate::http::idempotency::AttemptHeaders;
 use crate::http::response::ResponseEncoder;
-use crate::http::{ApiError, ApiState, AuditDetails, Authenticated, Code, WriteAccess};
+use crate::http::{Action, ApiError, ApiState, AuditDetails, Authenticated, Authorized, Code};
 use crate::wire::{WriteSummary, parse_schema_update, parse_write};
 
 /// A returned id exists as a value, in the JSON tree and in the encoded response.
@@ -21,7 +20,7 @@ const MATCHED_ID_COPY_COUNT: usize = 3;
 
 pub async fn write_rows(
     State(state): State<ApiState>,
-    WriteAccess(scope): WriteAccess,
+    Authorized(scope): Authorized,
     Authenticated(principal): Authenticated,
     attempt: AttemptHeaders,
     request: Request,
@@ -31,12 +30,13 @@ pub async fn write_rows(
     let audit_subject = AuditSubject::from_request(&request);
     let parse_body = move |bytes: &[u8]| Ok((parse_write(bytes)?, attempt.identify_write(bytes)));
     let ((write, identity), mut reservation) = state.read_body(request).await?.parse(parse_body).await?;
+    write.required_actions.iter().try_for_each(|&action| principal.require_any_action(&[action]))?;
     // The write is encoded for the committer.
     let byte_count = 2 * write.request.get_memory_bytes();
     reservation.wait_for_growth(byte_count).await?;
     reservation.resize_to(byte_count)?;
     if let Some(source) = &write.copy_source {
-        let source_scope = principal.authorize_scope(source, Access::ReadOnly)?;
+        let source_scope = principal.authorize_scope(source, &[Action::Export])?;
         audit_subject.source.get_or_init(|| source.clone());
         return copy_namespace(&state.node, &scope, &source_scope, identity).await;
     }
@@ -84,7 +84,7 @@ async fn copy_namespace(
 
 pub async fn update_schema(
     State(state): State<ApiState>,
-    WriteAccess(scope): WriteAccess,
+    Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {

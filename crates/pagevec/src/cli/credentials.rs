@@ -1,0 +1,96 @@
+//! The API keys and the TLS certificate of a node, and their reload on SIGHUP.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
+
+use crate::http::{ApiKeys, load_tls_acceptor};
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Credentials")]
+pub struct CredentialArguments {
+    /// An admin bearer key for all namespaces
+    #[arg(long, env = "PAGEVEC_API_KEY", value_name = "KEY", hide_env_values = true)]
+    api_key: Option<String>,
+    /// JSON array of keys with their permissions; SIGHUP reloads it
+    #[arg(long, env = "PAGEVEC_API_KEYS_FILE", value_name = "FILE")]
+    api_keys_file: Option<PathBuf>,
+    /// PEM certificate chain; the node then serves HTTPS only. SIGHUP reloads it
+    #[arg(long, env = "PAGEVEC_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// PEM private key of the certificate
+    #[arg(long, env = "PAGEVEC_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+}
+
+/// The last valid credentials. A reload neither empties the keys nor turns TLS off.
+pub struct Credentials {
+    pub keys: watch::Receiver<ApiKeys>,
+    pub tls: watch::Receiver<Option<TlsAcceptor>>,
+}
+
+impl CredentialArguments {
+    /// Loads the credentials, and again after each SIGHUP.
+    pub fn watch_credentials(&self) -> anyhow::Result<Credentials> {
+        // Installed first, so that no change of a file falls between the load and the handler.
+        let mut hangup = signal(SignalKind::hangup())?;
+        let (key_sender, keys) = watch::channel(self.load_api_keys()?);
+        let (tls_sender, tls) = watch::channel(self.load_tls_acceptor()?);
+        let arguments = self.clone();
+        tokio::spawn(async move {
+            while hangup.recv().await.is_some() {
+                // Independently, so that an invalid certificate does not delay the revocation of a key.
+                tokio::task::block_in_place(|| {
+                    if arguments.api_keys_file.is_some() {
+                        apply_reload("api_keys", &key_sender, arguments.load_api_keys());
+                    }
+                    if arguments.tls_certificate.is_some() {
+                        apply_reload("tls_certificate", &tls_sender, arguments.load_tls_acceptor());
+                    }
+                });
+            }
+        });
+        Ok(Credentials { keys, tls })
+    }
+
+    fn load_api_keys(&self) -> anyhow::Result<ApiKeys> {
+        let mut keys = ApiKeys::default();
+        if let Some(key) = &self.api_key {
+            keys.add_unrestricted_key(key).context("--api-key")?;
+        }
+        if let Some(path) = &self.api_keys_file {
+            let describe_file = || format!("--api-keys-file {}", path.display());
+            let json = std::fs::read_to_string(path).with_context(describe_file)?;
+            keys.add_keys_from_json(&json).with_context(describe_file)?;
+        }
+        Ok(keys)
+    }
+
+    fn load_tls_acceptor(&self) -> anyhow::Result<Option<TlsAcceptor>> {
+        let paths = self.tls_certificate.as_deref().zip(self.tls_key.as_deref());
+        paths.map(|(certificate, key)| load_tls_acceptor(certificate, key)).transpose()
+    }
+}
+
+fn apply_reload<T>(credential: &'static str, sender: &watch::Sender<T>, result: anyhow::Result<T>) {
+    let outcome = match result {
+        Ok(value) => {
+            sender.send_replace(value);
+            tracing::info!(credential, "reloaded");
+            "success"
+        }
+        Err(error) => {
+            tracing::error!(
+                credential,
+                error = format!("{error:#}"),
+                "cannot reload; keeping the previous value"
+            );
+            "error"
+        }
+    };
+    metrics::counter!("pagevec_credential_reloads_total", "credential" => credential, "outcome" => outcome)
+        .increment(1);
+}

@@ -1,0 +1,106 @@
+//! An entry of the route table, and the middleware that checks a client's key before the request body is read.
+
+use std::sync::Arc;
+
+use axum::extract::rejection::RawPathParamsRejection;
+use axum::extract::{RawPathParams, Request, State};
+use axum::handler::Handler;
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::routing::{MethodFilter, MethodRouter, on};
+
+use super::actions::Action;
+use super::audit::audit_request;
+use super::extractors::find_namespace;
+use super::guards::refuse_ignored_input;
+use super::idempotency::report_failed_retry;
+use super::principal::Principal;
+use super::{ApiError, ApiState};
+
+/// One method of one path. A key needs one of the route's actions, and must cover the `{namespace}` of the path. If the
+/// path has none, it must cover all namespaces.
+pub struct Route {
+    pub path: &'static str,
+    handler: MethodRouter<ApiState>,
+    policy: Policy,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Policy {
+    /// If it is empty, every key is refused.
+    actions: &'static [Action],
+    is_public: bool,
+    allows_prefixed_keys: bool,
+    change_operation: Option<&'static str>,
+}
+
+macro_rules! define_constructors {
+    ($($name:ident => $method:ident),*) => {$(
+        pub fn $name<T: 'static>(
+            path: &'static str,
+            actions: &'static [Action],
+            handler: impl Handler<T, ApiState>,
+        ) -> Self {
+            Self { path, handler: on(MethodFilter::$method, handler), policy: Policy { actions, ..Policy::default() } }
+        }
+    )*};
+}
+
+impl Route {
+    define_constructors!(get => GET, post => POST, put => PUT, patch => PATCH, delete => DELETE);
+
+    /// Serves the route without a key.
+    pub fn allow_any_client(mut self) -> Self {
+        self.policy.is_public = true;
+        self
+    }
+
+    /// Admits keys with `namespace_prefixes` to a path without `{namespace}`. The handler must apply them.
+    pub fn allow_prefixed_keys(mut self) -> Self {
+        self.policy.allows_prefixed_keys = true;
+        self
+    }
+
+    /// Marks a route that changes, pins or exports rows. It has an audit line with `operation` at every audit level.
+    pub fn audit_change(mut self, operation: &'static str) -> Self {
+        self.policy.change_operation = Some(operation);
+        self
+    }
+
+    /// Returns the handler within its middleware. The last layer sees a request first.
+    pub(super) fn into_method_router(self, state: &ApiState) -> MethodRouter<ApiState> {
+        let Self { mut handler, policy, .. } = self;
+        if let Some(operation) = policy.change_operation {
+            handler = handler
+                .route_layer(middleware::from_fn_with_state(state.clone(), report_failed_retry))
+                .route_layer(middleware::from_fn_with_state(operation, audit_request));
+        }
+        handler = handler.route_layer(middleware::map_request(refuse_ignored_input));
+        if policy.is_public {
+            return handler;
+        }
+        handler.route_layer(middleware::from_fn_with_state((state.clone(), policy), authorize_request))
+    }
+}
+
+/// Adds the client's [`Principal`] to the extensions of the request, and the scope of its `{namespace}`.
+async fn authorize_request(
+    State((state, policy)): State<(ApiState, Policy)>,
+    parameters: Result<RawPathParams, RawPathParamsRejection>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let principal: Arc<Principal> = state.keys.borrow().authenticate_request(request.headers())?;
+    let parameters = parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
+    if let Some(namespace) = find_namespace(&parameters) {
+        pagevec_node::check_namespace_name(namespace).map_err(|error| ApiError::invalid(error.message))?;
+        request.extensions_mut().insert(principal.authorize_scope(namespace, policy.actions)?);
+    } else {
+        if !policy.allows_prefixed_keys {
+            principal.require_all_namespaces()?;
+        }
+        principal.require_any_action(policy.actions)?;
+    }
+    request.extensions_mut().insert(principal);
+    Ok(next.run(request).await)
+}
