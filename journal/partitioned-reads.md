@@ -60,7 +60,7 @@ so counts are exact, and times are single runs that varied by a factor of up to 
 | 3M | 32 matters from rank 200 | 7.7 / 7.6 | 58 / 353 | 9.2 / 24.0 | 0.994 |
 | 1M | One key with all rows | 3.4 / 3.4 | 50 / 43 | 8.2 / 7.5 | 0.987 |
 
-The work follows the matter's own rows: 2,000 to 3,000 rows took 1.6 reads among 0.3M, and 1.8 among 3M. **No namespace above 3M rows was measured.** A million rows took about 400 core-seconds
+The work follows the matter's own rows: 2,000 to 3,000 rows took 1.6 reads among 0.3M, and 1.8 among 3M. A million rows took about 400 core-seconds
 and 1.1 GB of the compressing test store, so 20M did not fit the shared machine. The last row has the size of the largest matter at 20M.
 
 **Recent writes cost extra,** because the root's runs are not ordered by key. With 150,000 overwritten rows there, the largest matter took 3.2 reads, 134,000 codes and 9.8 ms.
@@ -98,3 +98,21 @@ of which the top layers of both layouts take 14. Each half bit is 48 bytes.
 ## 30 million rows
 
 The question for separate machines: does a search in one matter stay within 4 reads and 8 ms of CPU time at ten times the rows? The shared machine lacks the cores and the disk.
+
+Commit `7e85377e` on four hosts of 8 cores, each a query node and a shard of the store, with the `brief` profile and 640 bytes of memory per row (`scripts/scale.sh` with `PARTITION_KEY=1`).
+The import took 649 s on 40 cores. Single runs. Unlike those above, these reads include version checks and hedges, and the CPU time includes the nodes' idle work.
+
+| Matter, and its rows | Codes, thousands | Recall | Reads at 300 / 1,000 queries/s | CPU ms at 300 / 1,000 | p99 ms at 300 |
+|---|---|---|---|---|---|
+| No filter | 77 | 0.980 | 5.4 / 5.1 | 9.5 / 8.3 | 147 |
+| The largest, 1.5M | 77 | 0.989 | 4.2 / 3.9 | 9.0 / 6.9 | 167 |
+| Rank 11, 300,000 | 54 | 0.994 | 3.9 / 3.6 | 6.9 / 6.0 | 143 |
+| Rank 117, 30,000 | 31 | 0.996 | 3.8 / 3.5 | 6.4 / 4.9 | 177 |
+| Rank 1,170, 3,000 | 3.4 | 0.999 | - / 2.2 | - / 4.1 | |
+| Rank 4,999, 600 | 0.9 | 0.999 | 2.3 / 1.9 | 4.9 / 4.2 | 189 |
+| A filter on 0.1% of the dates, for comparison | 418 | 0.993 | - / 11.3 | - / 16.6 | |
+
+Version checks were 0.37 of the reads at 300 queries/s, so the largest matter took 3.8 reads of records. A matter of 3,000 rows scans the same codes as among 3M rows.
+
+No query failed at 300 queries/s. **At 1,000, 3 to 23% were refused,** also without a filter. The store answered on time, but up to 32% of the reads took over 125 ms at the nodes. In the
+worst run one host served nearly all of 575 MB/s through a user-space tunnel, with 868 retransmissions per second, and another had 19% steal time. So the test's network is the probable cause.
