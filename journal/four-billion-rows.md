@@ -54,3 +54,8 @@ That is 187 core-hours of machine time per billion rows, against a goal of 100 a
   to one query, and 32% of the searches failed, most of them on that limit. So one hot prefix can refuse searches that do not read it.
 - **A cold start.** The machines were released after a minute of it, with no node ready. Two restarted nodes had not been ready after 75 s either.
 - The ids written during the zone's loss were checked only within that run.
+
+## 200 small machines
+
+An earlier build had a p99 of 405 ms on 200 machines of one core, for an unknown reason. The question for separate machines: does this release hold 300 ms there for ten minutes,
+with 100 million rows, 2,000 Zipf queries/s and 350 written rows/s? Processes on one machine share their cores and their network stack, so they cannot answer it.
