@@ -509,6 +509,48 @@ paths:
       responses:
         "200": {description: An encoded row batch, content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/exports/{job_id}/selection:
+    parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]
+    post:
+      operationId: describeExportSelection
+      summary: Describe the parts of some rows and attributes of an export. It changes nothing
+      x-access: read-only
+      x-actions: [query, export]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ExportSelection"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Export"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/exports/{job_id}/selection/parts/{part_index}:
+    parameters:
+      - $ref: "#/components/parameters/Namespace"
+      - $ref: "#/components/parameters/JobId"
+      - $ref: "#/components/parameters/PartIndex"
+    post:
+      operationId: getExportSelectionPart
+      summary: Download one part of a selection
+      x-access: read-only
+      x-actions: [query, export]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [selection]
+              properties:
+                selection: {$ref: "#/components/schemas/ExportSelection"}
+                since_version: {type: integer, description: The described version of the snapshot. Required with since}
+                side: {enum: [target, base], default: target, description: The base is the snapshot of since}
+                output: {enum: [rows, digests], default: rows}
+                row_indexes: {type: array, items: {type: integer}, description: Ascending. Returns only these rows of the part}
+      responses:
+        "200":
+          description: An encoded row batch, or a hash of the id and one of the content for each row, and an XXH3-64 of those
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/namespaces/{namespace}/snapshots:
     parameters: [$ref: "#/components/parameters/Namespace"]
     get:
@@ -717,6 +759,10 @@ components:
               export_id: {type: integer}
               index_version: {type: integer}
               part_count: {type: integer}
+              since:
+                description: The snapshot of a selection with since
+                type: object
+                properties: {index_version: {type: integer}, part_count: {type: integer}}
               distance_metric: {$ref: "#/components/schemas/Metric"}
               schema: {$ref: "#/components/schemas/Schema"}
     Error:
@@ -795,6 +841,13 @@ components:
         tokenizer: {const: word_v4}
         k1: {const: 1.2}
         b: {const: 0.75}
+    ExportSelection:
+      type: object
+      additionalProperties: false
+      properties:
+        filters: {$ref: "#/components/schemas/Filter"}
+        exclude_attributes: {type: array, items: {type: string}, description: vector is omitted only from digests}
+        since: {type: string, description: A snapshot. The parts of both versions then omit rows that are known to be unchanged}
     Filter:
       oneOf:
         - type: array

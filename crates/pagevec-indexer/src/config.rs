@@ -45,6 +45,9 @@ pub struct IndexerConfig {
     pub max_pending_delete_count: u64,
     /// A patch that adds more to a record is not stored in an overlay, which owners hold in memory. Its row is written again.
     pub max_overlay_patch_bytes: u64,
+    /// An export scans a run if it selects at least one of this many rows, and otherwise reads their records one by one.
+    /// All nodes must have the same value, because it determines the parts.
+    pub export_scan_ratio: u64,
     /// An overlay page ends at the first segment boundary after this size.
     pub overlay_page_bytes: u64,
     /// A flush does not merge an overlay layer that is larger than this.
@@ -145,6 +148,7 @@ impl Default for IndexerConfig {
             flush_check_timeout: Duration::from_secs(2),
             max_pending_delete_count: 128,
             max_overlay_patch_bytes: 512,
+            export_scan_ratio: 64,
             overlay_page_bytes: 32 << 10,
             max_merged_layer_bytes: 4 << 20,
             min_shared_run_count: 256,

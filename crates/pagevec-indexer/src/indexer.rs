@@ -76,6 +76,7 @@ impl Indexer {
                 reader: reader.clone(),
                 memory_pool: serving.memory_pool.clone(),
                 retained_bytes: Arc::default(),
+                scan_ratio: config.export_scan_ratio,
             },
             recall_service: RecallService {
                 store: store.clone(),

@@ -24,6 +24,7 @@ pub use transfer::export_service::{ExportDescription, ExportService};
 pub use transfer::import_service::{CommitImportRequest, ImportService, ImportStatus, MatchingReceipts};
 pub use transfer::namespace_copy::{CopyOutcome, NamespaceCopy};
 pub use transfer::progress::BuildProgress;
+pub use transfer::selection::{BaseDescription, BaseSnapshot, RowSelection, SelectionDescription};
 pub use validation::recall_service::{RecallSample, RecallService};
 
 /// The log target of the lines that record who changed or exported rows.

@@ -14,8 +14,9 @@ pub use pagevec_catalog::{Publication, PublicationKind, RecallAlarm, WriteIdenti
 pub use pagevec_cluster::{Member, Role};
 pub use pagevec_error::{Error, ErrorCode, Result};
 pub use pagevec_indexer::{
-    AUDIT_LOG_TARGET, BuildProgress, CommitImportRequest, CopyOutcome, ExportDescription, ImportStatus,
-    IndexerConfig, MatchingReceipts, RecallSample,
+    AUDIT_LOG_TARGET, BaseDescription, BaseSnapshot, BuildProgress, CommitImportRequest, CopyOutcome,
+    ExportDescription, ImportStatus, IndexerConfig, MatchingReceipts, RecallSample, RowSelection,
+    SelectionDescription,
 };
 pub use pagevec_serving::state::ConflictPolicy;
 pub use pagevec_serving::{

@@ -43,7 +43,7 @@ pub use namespace::{Namespace, NamespaceRegistry, check_namespace_name};
 pub use packing::pack_by_bytes;
 pub use query::{
     Backend, OpenSnapshot, QueryPermit, QueryService, ReadBatch, ReadQuota, ReadSet, ReadVersion, Stage,
-    StageDurations, get_stage_durations, measure_stages, read_current_rows,
+    StageDurations, get_stage_durations, measure_stages, read_current_records, read_current_rows,
 };
 pub use request::*;
 pub use retention::{DeletionOutcome, PurgeStatus, RetentionService, SnapshotDescription};

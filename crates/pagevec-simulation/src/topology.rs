@@ -43,6 +43,7 @@ impl Default for Topology {
                 min_segment_row_count: 16,
                 max_probe_count: 4,
                 max_pending_delete_count: 2,
+                export_scan_ratio: 4,
                 flush_interval: Some(Duration::from_secs(1)),
                 gc_grace: Duration::ZERO,
                 max_listing_delay: Duration::ZERO,

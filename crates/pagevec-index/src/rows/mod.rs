@@ -2,6 +2,7 @@
 
 mod attributes;
 mod batch;
+mod change_set;
 mod columns;
 mod condition;
 mod content_digest;
@@ -16,6 +17,7 @@ pub mod limits;
 mod partition_key;
 mod patch;
 mod ranking;
+mod row_digest;
 mod schema;
 mod text_options;
 mod value;
@@ -23,6 +25,7 @@ mod write;
 
 pub use attributes::Attributes;
 pub use batch::RowBatch;
+pub use change_set::{ChangeSet, ChangeType, JoinEntry, PartChanges, PartId, VersionSide};
 pub use columns::{AttributeColumn, IdColumn, ValueKey};
 pub(crate) use columns::{
     IdHash, IdHashTables, Key, KeyArray, NumberSet, PackedIntegers, RowMask, fill_low_bits, iterate_set_bits,
@@ -42,6 +45,7 @@ pub use partition_key::hash_partition_key;
 pub use patch::{FilterPatch, Patch, PatchGroup};
 pub(crate) use ranking::Clause;
 pub use ranking::Ranking;
+pub use row_digest::RowDigest;
 pub use schema::{AttributeSchema, Schema, SchemaUpdate, format_metric, parse_metric};
 pub use text_options::{TextIndexSet, TextIndexes, TextOptions};
 pub use uuid::Uuid;

@@ -5,11 +5,11 @@ use pagevec_index::{Patch, RowBatch, SelectMatch};
 use pagevec_serving::{Artifacts, LoadedVersion, ReadSet, SegmentClient, pack_by_bytes, read_current_rows};
 
 /// The records and the patches of one batch.
-const MAX_BATCH_BYTES: u64 = 4 << 20;
+pub const MAX_RECORD_BATCH_BYTES: u64 = 4 << 20;
 /// A record of small numbers takes up to this many times its length once decoded.
-const MAX_DECODED_SIZE_RATIO: u64 = 20;
+pub const MAX_DECODED_SIZE_RATIO: u64 = 20;
 /// The rows of one round of reads. A read also covers small gaps between records.
-const ROUND_ROW_COUNT: usize = 256;
+pub const ROUND_ROW_COUNT: usize = 256;
 
 /// Some patched rows of one version, in the order of their records.
 pub struct PatchedRows(Vec<SelectMatch>);
@@ -35,7 +35,7 @@ impl PatchedRows {
         }
         matches.sort_unstable_by_key(|found| found.record);
         let measure_row = |found: &SelectMatch| found.record.length + measure_patch(snapshot, found);
-        Ok(pack_by_bytes(matches, MAX_BATCH_BYTES, measure_row).into_iter().map(Self).collect())
+        Ok(pack_by_bytes(matches, MAX_RECORD_BATCH_BYTES, measure_row).into_iter().map(Self).collect())
     }
 
     /// Bounds the memory of the rows and of an encoded copy.

@@ -18,6 +18,7 @@ use pagevec_storage::Priority;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use super::selection::CachedPlan;
 use crate::building::patched_rows::PatchedRows;
 use crate::building::source::{Source, SourceReader};
 use crate::scheduling::term::CatalogClient;
@@ -28,9 +29,10 @@ const MIN_RETENTION_TIME: Duration = Duration::from_secs(2);
 
 /// A pinned version, divided into parts. Clients resume by part index, so the division of a job must not change with
 /// the release.
-struct Export {
+pub(super) struct Export {
     job_id: u64,
-    snapshot: LoadedVersion,
+    pub snapshot: LoadedVersion,
+    pub selection_plan: CachedPlan,
     /// The runs of the global layout, and then the log entries. Each extent is a part, without its patched rows.
     sources: Vec<Source>,
     /// The remaining parts. Patches can make the rows of one extent thousands of times larger. Without
@@ -42,8 +44,9 @@ struct Export {
     memory: MemoryReservation,
 }
 
-/// The export of a namespace that this node served last, while its job is live.
-type CachedExport = Mutex<Option<Arc<Export>>>;
+/// The export of a namespace that this node served last, and the last snapshot that it compared one with, while their
+/// jobs are live.
+type CachedExports = Mutex<[Option<Arc<Export>>; 2]>;
 
 /// The exports of a namespace that are cached or in use, by job id. A load holds the lock.
 type LoadedExports = tokio::sync::Mutex<BTreeMap<u64, Weak<Export>>>;
@@ -69,7 +72,9 @@ async fn evict_ended_export(
         };
         if export.has_ended(&namespace.get_newest_head()) || is_contended && (is_idle || blocks_request()) {
             export.is_evicted.store(true, Ordering::Relaxed);
-            namespace.get_state::<CachedExport>().lock().take_if(|cached| Arc::ptr_eq(cached, &export));
+            for slot in namespace.get_state::<CachedExports>().lock().iter_mut() {
+                slot.take_if(|cached| Arc::ptr_eq(cached, &export));
+            }
             break;
         }
     }
@@ -108,6 +113,8 @@ pub struct ExportService {
     pub(crate) reader: SourceReader,
     pub(crate) memory_pool: Arc<MemoryPool>,
     pub(crate) retained_bytes: Arc<AtomicUsize>,
+    /// See [`IndexerConfig::export_scan_ratio`](crate::IndexerConfig::export_scan_ratio).
+    pub(crate) scan_ratio: u64,
 }
 
 impl ExportService {
@@ -210,21 +217,40 @@ impl ExportService {
                 .ok_or_else(|| {
                     Error::new(ErrorCode::InvalidInput, format!("export {job_id} has no part {part_index}"))
                 })?;
-            let byte_count = rows.estimate_memory_bytes(&export.snapshot);
-            let memory = self.memory_pool.reserve_bytes(MemoryClass::ExportPart, byte_count as usize).await?;
-            return Ok((
-                rows.read_rows(&artifacts, &self.query_service.segment_client, &export.snapshot).await?,
-                memory,
-            ));
+            return self.read_patched_rows(&artifacts, &export.snapshot, rows).await;
         };
+        let is_run = source_index < export.snapshot.index.global_runs.count_runs();
+        self.read_extent(&artifacts, &export.snapshot, source, is_run, !export.patched_rows.is_empty()).await
+    }
+
+    /// Reads rows that have unindexed patches.
+    pub(super) async fn read_patched_rows(
+        &self,
+        artifacts: &Artifacts,
+        snapshot: &LoadedVersion,
+        rows: &PatchedRows,
+    ) -> Result<(RowBatch, MemoryReservation)> {
+        let byte_count = rows.estimate_memory_bytes(snapshot);
+        let memory = self.memory_pool.reserve_bytes(MemoryClass::ExportPart, byte_count as usize).await?;
+        Ok((rows.read_rows(artifacts, &self.query_service.segment_client, snapshot).await?, memory))
+    }
+
+    /// Reads the live rows of `source`, which is one extent of a run or of a log entry. If the export `has_patch_parts`,
+    /// it omits the rows with unindexed patches.
+    pub(super) async fn read_extent(
+        &self,
+        artifacts: &Artifacts,
+        snapshot: &LoadedVersion,
+        source: Source,
+        is_run: bool,
+        has_patch_parts: bool,
+    ) -> Result<(RowBatch, MemoryReservation)> {
         let byte_count = source.size.byte_count + source.extents[0].length;
         let memory = self.memory_pool.reserve_bytes(MemoryClass::ExportPart, byte_count as usize).await?;
         let mut rows =
-            self.reader.read_rows(&artifacts, vec![source], export.snapshot.get_schema().dimension).await?;
-        let (log, is_run) =
-            (&export.snapshot.log, source_index < export.snapshot.index.global_runs.count_runs());
-        let is_in_patch_part =
-            |id| !export.patched_rows.is_empty() && log.get_patches().find_patch(id).is_some();
+            self.reader.read_rows(artifacts, vec![source], snapshot.get_schema().dimension).await?;
+        let log = &snapshot.log;
+        let is_in_patch_part = |id| has_patch_parts && log.get_patches().find_patch(id).is_some();
         let is_changed = |id| is_run && log.masks(id) || is_in_patch_part(id);
         let is_excluded: Vec<_> = rows.ids.iter().map(is_changed).collect();
         rows.retain_rows(|index| !is_excluded[index]);
@@ -244,7 +270,7 @@ impl ExportService {
         self.catalog.commit_client.commit_job_control(name, control, identity).await
     }
 
-    async fn find_pin(&self, namespace: &Arc<Namespace>, job_id: u64) -> Result<Pin> {
+    pub(super) async fn find_pin(&self, namespace: &Arc<Namespace>, job_id: u64) -> Result<Pin> {
         let head = self.catalog.head_reader.confirm_head(namespace).await?;
         let pin = head.find_job(job_id).and_then(Job::get_pin).filter(|pin| pin.name.is_none());
         pin.cloned().ok_or_else(|| create_missing_job_error(job_id))
@@ -266,10 +292,19 @@ impl ExportService {
     }
 
     async fn load_export(&self, namespace: &Arc<Namespace>, job_id: u64) -> Result<Arc<Export>> {
-        let pin = self.find_pin(namespace, job_id).await?;
-        if let Some(export) =
-            namespace.get_state::<CachedExport>().lock().clone().filter(|export| export.job_id == job_id)
-        {
+        self.load_pin(namespace, job_id, &self.find_pin(namespace, job_id).await?).await
+    }
+
+    /// Loads the version of the job `job_id`, which is an export or a snapshot.
+    pub(super) async fn load_pin(
+        &self,
+        namespace: &Arc<Namespace>,
+        job_id: u64,
+        pin: &Pin,
+    ) -> Result<Arc<Export>> {
+        let slot_index = usize::from(pin.name.is_some());
+        let cached_export = namespace.get_state::<CachedExports>().lock()[slot_index].clone();
+        if let Some(export) = cached_export.filter(|export| export.job_id == job_id) {
             *export.last_use.lock() = Instant::now();
             return Ok(export);
         }
@@ -300,6 +335,7 @@ impl ExportService {
         let export = Arc::new(Export {
             job_id,
             snapshot,
+            selection_plan: CachedPlan::default(),
             sources,
             patched_rows,
             last_use,
@@ -307,7 +343,7 @@ impl ExportService {
             memory,
         });
         loaded_exports.insert(job_id, Arc::downgrade(&export));
-        *namespace.get_state::<CachedExport>().lock() = Some(export.clone());
+        namespace.get_state::<CachedExports>().lock()[slot_index] = Some(export.clone());
         self.cluster.spawn(evict_ended_export(
             Arc::downgrade(namespace),
             Arc::downgrade(&export),

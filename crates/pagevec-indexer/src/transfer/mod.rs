@@ -4,4 +4,6 @@ pub mod export_service;
 pub mod import_service;
 pub mod namespace_copy;
 pub mod progress;
+pub mod selection;
+mod selection_plan;
 pub mod staged;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use pagevec_error::{Error, Result};
 use pagevec_index::{
-    Extent, Filter, LogMask, PageLister, PageStage, RowBatch, RowId, SegmentData, SelectMatch, SelectMode,
-    SelectQuery, SelectReply, decode_rows, execute_select, verify_records,
+    Extent, Filter, LogMask, PageLister, PageStage, RowBatch, RowId, RowLocation, SegmentData, SelectMatch,
+    SelectMode, SelectQuery, SelectReply, decode_rows, execute_select, verify_records,
 };
 use rustc_hash::FxHashMap;
 
@@ -98,7 +98,7 @@ impl QueryService {
     }
 
     /// Executes `log_query` on the live rows of `runs`, and on those of the log if it `includes_log`.
-    pub(super) async fn select_in_log_and_runs(
+    pub async fn select_in_log_and_runs(
         &self,
         namespace: &Namespace,
         version: &LoadedVersion,
@@ -170,9 +170,23 @@ pub async fn read_current_rows(
     reads: &ReadSet,
     matches: &[SelectMatch],
 ) -> Result<RowBatch> {
-    let locations = Vec::from_iter(matches.iter().map(SelectMatch::get_location));
+    let records = Vec::from_iter(matches.iter().map(|found| (found.position, found.record)));
+    read_current_records(segment_client, version, reads, &records).await
+}
+
+/// Like [`read_current_rows`], for the position and the primary record of each row.
+pub async fn read_current_records(
+    segment_client: &SegmentClient,
+    version: &LoadedVersion,
+    reads: &ReadSet,
+    records: &[(u32, Extent)],
+) -> Result<RowBatch> {
+    let locate_row =
+        |&(position, record): &(u32, Extent)| RowLocation { run_id: record.artifact_id, position };
+    let locations = Vec::from_iter(records.iter().map(locate_row));
+    let extents = Vec::from_iter(records.iter().map(|&(_, record)| record));
     let (mut rows, patches) = futures::try_join!(
-        read_matches(reads, Some(&version.index.run_set), matches, version.get_schema().dimension),
+        read_records(reads, Some(&version.index.run_set), &extents, version.get_schema().dimension),
         segment_client.find_overlay_patches(&version.index.run_set, &locations),
     )?;
     for (row_index, patch) in patches {
@@ -183,18 +197,18 @@ pub async fn read_current_rows(
     Ok(rows)
 }
 
-/// Reads the records of `matches`, in the same order, in one round. They lack all patches. Only those of the runs of
+/// Reads `records`, in the same order, in one round. They lack all patches. Only those of the runs of
 /// `run_set` can come from the record mirror.
-pub async fn read_matches(
+pub async fn read_records(
     reads: &ReadSet,
     run_set: Option<&RunSet>,
-    matches: &[SelectMatch],
+    records: &[Extent],
     dimension: usize,
 ) -> Result<RowBatch> {
-    let (ranges, range_indexes) = merge_extents(&Vec::from_iter(matches.iter().map(|found| found.record)));
+    let (ranges, range_indexes) = merge_extents(records);
     let mut records_by_range = FxHashMap::<Extent, Vec<Extent>>::default();
-    for (found, &range_index) in matches.iter().zip(&range_indexes) {
-        records_by_range.entry(ranges[range_index]).or_default().push(found.record);
+    for (&record, &range_index) in records.iter().zip(&range_indexes) {
+        records_by_range.entry(ranges[range_index]).or_default().push(record);
     }
     let records_by_range = Arc::new(records_by_range);
     let verify_range = move |range: &Extent, bytes: &[u8]| {
@@ -205,7 +219,7 @@ pub async fn read_matches(
     };
     let buffers = reads.read_verified(ranges.clone(), run_set, verify_range).await?;
     let mut rows = RowBatch::new(dimension);
-    for (SelectMatch { record, .. }, range_index) in matches.iter().zip(range_indexes) {
+    for (record, range_index) in records.iter().zip(range_indexes) {
         let bytes = get_record_bytes(record, &ranges[range_index], &buffers[range_index]);
         let (_, row) = decode_rows(record, bytes, dimension)?;
         reads.quota.charge_bytes(row.get_memory_bytes())?;

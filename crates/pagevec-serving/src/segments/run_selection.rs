@@ -85,6 +85,11 @@ impl RunSelection {
         segments.map(|segment| u64::from(segment.row_count)).sum()
     }
 
+    /// Returns whether the runs are of [`Layout::Partitioned`], for some keys.
+    pub fn is_partitioned(&self) -> bool {
+        self.key_hashes.is_some()
+    }
+
     pub fn count_runs(&self) -> usize {
         self.run_indexes.len()
     }

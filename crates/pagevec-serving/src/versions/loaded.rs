@@ -76,7 +76,7 @@ impl LoadedVersion {
     }
 
     /// Fails if some rows lack a text index that the conformed `filter` reads.
-    pub(crate) fn check_filter_indexes(&self, filter: Option<&Filter>) -> Result<()> {
+    pub fn check_filter_indexes(&self, filter: Option<&Filter>) -> Result<()> {
         filter.map_or(Ok(()), |filter| self.check_backfills(filter.list_backfilled_indexes()))
     }
 

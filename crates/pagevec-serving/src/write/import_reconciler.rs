@@ -15,7 +15,7 @@ use crate::artifacts::Artifacts;
 use crate::later_writes::{WriteSet, read_logged_writes};
 use crate::limits::Limits;
 use crate::namespace::Namespace;
-use crate::query::{ReadSet, read_matches};
+use crate::query::{ReadSet, read_records};
 use crate::segments::SegmentClient;
 use crate::state::{Head, find_import_commit};
 use crate::versions::VersionCache;
@@ -93,7 +93,8 @@ impl ImportReconciler {
                 return Err(create_backlog_error());
             }
             let reads = ReadSet::new(open_artifacts(Priority::Warming));
-            write.upserts = read_matches(&reads, None, &reply.matches, schema.dimension).await?;
+            let records = Vec::from_iter(reply.matches.iter().map(|found| found.record));
+            write.upserts = read_records(&reads, None, &records, schema.dimension).await?;
         }
         Ok(write)
     }

@@ -34,6 +34,7 @@ mod retention;
 mod retries;
 mod review_queries;
 mod seeds;
+mod selective_exports;
 mod shared_commits;
 mod snapshots;
 mod sparse_namespaces;

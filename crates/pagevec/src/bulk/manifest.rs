@@ -20,6 +20,7 @@ pub const CREATED_BY: &str = concat!("pagevec version ", env!("CARGO_PKG_VERSION
 pub const INDEX_VERSION_KEY: &str = "pagevec.index_version";
 pub const EXPORT_ID_KEY: &str = "pagevec.export_id";
 pub const SNAPSHOT_KEY: &str = "pagevec.snapshot";
+pub const SINCE_VERSION_KEY: &str = "pagevec.since_version";
 const FILE_NAME_KEY: &str = "pagevec.file_name";
 const CHECKSUM_KEY: &str = "pagevec.checksum";
 const CHECKSUM_PLACEHOLDER: &str = "????????????????????????????????";
@@ -27,7 +28,7 @@ const CHECKSUM_PLACEHOLDER: &str = "????????????????????????????????";
 /// The name of a file of a directory export, such as `docs-15-000002-of-000004.parquet`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExportFileName {
-    /// The namespace and the version. All exports of one version divide its rows equally among their files.
+    /// The namespace, the version and a hash of any selection. All exports of one name have the same rows in each file.
     pub export_name: String,
     /// Counts from 1.
     pub file_number: u32,

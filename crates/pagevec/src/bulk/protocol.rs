@@ -1,11 +1,13 @@
 //! The JSON bodies of the import and export routes, shared by the server and the commands.
 
 use pagevec_index::{
-    ContentDigest, InvalidInput, Schema, SchemaUpdate, WriteRequest, format_metric, parse_metric,
+    ContentDigest, InvalidInput, RowDigest, Schema, SchemaUpdate, VersionSide, WriteRequest, format_metric,
+    parse_metric,
 };
 use pagevec_node::BuildProgress;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The limit on one uploaded part.
 pub const MAX_PART_BYTES: usize = 64 << 20;
@@ -135,4 +137,59 @@ pub struct ExportResponse {
     pub part_count: u32,
     #[serde(flatten)]
     pub schema: WireSchema,
+}
+
+/// The parts of a selection of an export.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SelectionResponse {
+    #[serde(flatten)]
+    pub export: ExportResponse,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since: Option<SinceResponse>,
+}
+
+/// The parts of the snapshot that a selection is compared with.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SinceResponse {
+    pub index_version: u64,
+    pub part_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PartOutput {
+    #[default]
+    Rows,
+    /// See [`encode_digests`].
+    Digests,
+}
+
+/// `S` is the body that has described the selection.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SelectionPartRequest<S> {
+    pub selection: S,
+    /// The described version of the snapshot. Another snapshot can take its name.
+    pub since_version: Option<u64>,
+    #[serde(default)]
+    pub side: VersionSide,
+    #[serde(default)]
+    pub output: PartOutput,
+    /// Ascending. The response has only these rows of the part.
+    pub row_indexes: Option<Vec<u32>>,
+}
+
+/// Encodes 32 bytes per row, and then their checksum.
+pub fn encode_digests(digests: &[RowDigest]) -> Vec<u8> {
+    let bytes = bytemuck::cast_slice(digests);
+    [bytes, &xxh3_64(bytes).to_le_bytes()].concat()
+}
+
+pub fn decode_digests(body: &[u8]) -> Result<Vec<RowDigest>, InvalidInput> {
+    match body.split_last_chunk() {
+        Some((bytes, checksum)) if xxh3_64(bytes).to_le_bytes() == *checksum => {
+            Ok(bytemuck::pod_collect_to_vec(bytes))
+        }
+        _ => Err(InvalidInput::new(format!("checksum mismatch in row digests of {} bytes", body.len()))),
+    }
 }

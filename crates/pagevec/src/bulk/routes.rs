@@ -1,13 +1,16 @@
 //! The import and export routes. Any node serves any request of any job.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
 use axum::response::Response;
 use bytes::Bytes;
-use pagevec_index::RowBatch;
+use pagevec_index::{PartId, RowBatch};
 use pagevec_node::{
-    Control, ExportDescription, ImportRequest, ImportStatus, MatchingReceipts, MemoryReservation,
+    BaseSnapshot, Control, ExportDescription, ImportRequest, ImportStatus, MatchingReceipts,
+    MemoryReservation, RowSelection, SelectionDescription,
 };
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
@@ -16,7 +19,7 @@ use super::formats::Matrix;
 use super::input::InputFile;
 use super::protocol::*;
 use crate::http::{ApiError, ApiState, AttemptHeaders, AuditDetails, AuditSubject, Authorized, Code, Route};
-use crate::wire::{UpsertRows, parse_json};
+use crate::wire::{ExactJson, UpsertRows, parse_filter, parse_json};
 
 #[rustfmt::skip]
 pub fn list_routes() -> Vec<Route> {
@@ -42,6 +45,9 @@ pub fn list_routes() -> Vec<Route> {
         Route::delete("/v1/namespaces/{namespace}/exports/{job_id}", &[Export], finish_export)
             .audit_change("finish_export"),
         Route::get("/v1/namespaces/{namespace}/exports/{job_id}/parts/{part_index}", &[Query, Export], get_export_part)
+            .audit_change("get_export_part"),
+        Route::post("/v1/namespaces/{namespace}/exports/{job_id}/selection", &[Query, Export], describe_selection),
+        Route::post("/v1/namespaces/{namespace}/exports/{job_id}/selection/parts/{part_index}", &[Query, Export], get_selection_part)
             .audit_change("get_export_part"),
     ]
 }
@@ -360,6 +366,91 @@ async fn get_export_part(
     let (rows, mut reservation) = state.node.get_reserved_export_part(&scope, job_id, part_index).await?;
     let details = AuditDetails::from_row_count(rows.len());
     let bytes = state.codec_pool.run_function(move || Ok(rows.encode())).await?;
+    let body = ReservedBytes { _reservation: reservation.split_off(bytes.len()), bytes };
+    Ok(details.attach_to(Bytes::from_owner(body)))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SelectionRequest {
+    filters: Option<ExactJson>,
+    #[serde(default)]
+    exclude_attributes: BTreeSet<String>,
+    since: Option<String>,
+}
+
+impl SelectionRequest {
+    fn parse_selection(self, since_version: Option<u64>) -> Result<RowSelection, ApiError> {
+        Ok(RowSelection {
+            filter: parse_filter(self.filters)?,
+            excluded_attributes: self.exclude_attributes,
+            base: self.since.map(|name| BaseSnapshot { name, version: since_version }),
+        })
+    }
+}
+
+async fn describe_selection(
+    State(state): State<ApiState>,
+    Authorized(scope): Authorized,
+    path: JobPath,
+    request: Request,
+) -> Result<Json<SelectionResponse>, ApiError> {
+    let job_id = parse_job_path(path)?.job_id;
+    let parse_body = |bytes: &[u8]| parse_json::<SelectionRequest>(bytes)?.parse_selection(None);
+    let (selection, _reservation) = state.read_body(request).await?.parse(parse_body).await?;
+    let service = state.node.get_export_service();
+    let SelectionDescription { target, base } =
+        service.describe_selection(scope.get_namespace(), job_id, &selection).await?;
+    let Json(export) = describe_export(target);
+    let since = base.map(|base| SinceResponse { index_version: base.version, part_count: base.part_count });
+    Ok(Json(SelectionResponse { export, since }))
+}
+
+async fn get_selection_part(
+    State(state): State<ApiState>,
+    Authorized(scope): Authorized,
+    path: JobPath,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let JobParameters { job_id, part_index } = parse_job_path(path)?;
+    let parse_body = |bytes: &[u8]| {
+        let SelectionPartRequest::<SelectionRequest> { selection, since_version, side, output, row_indexes } =
+            parse_json(bytes)?;
+        if selection.since.is_some() != since_version.is_some() {
+            return Err(ApiError::invalid(
+                "since_version is required if and only if the selection has since",
+            ));
+        }
+        Ok((selection.parse_selection(since_version)?, side, output, row_indexes))
+    };
+    let ((selection, side, output, row_indexes), _body_reservation) =
+        state.read_body(request).await?.parse(parse_body).await?;
+    let part = PartId { side, index: part_index };
+    let (mut rows, mut reservation) = state
+        .node
+        .get_export_service()
+        .get_selection_part(scope.get_namespace(), job_id, &selection, part)
+        .await?;
+    let row_count = rows.len();
+    if let Some(indexes) = &row_indexes
+        && !(indexes.is_sorted_by(|left, right| left < right)
+            && indexes.iter().all(|&index| (index as usize) < row_count))
+    {
+        return Err(ApiError::invalid(format!(
+            "row_indexes must be ascending and below the part's row count, {row_count}"
+        )));
+    }
+    let details = AuditDetails::from_row_count(row_indexes.as_ref().map_or(row_count, Vec::len));
+    let encode_rows = move || {
+        if let Some(indexes) = row_indexes {
+            rows.retain_rows(|index| indexes.binary_search(&(index as u32)).is_ok());
+        }
+        Ok(match output {
+            PartOutput::Rows => rows.encode(),
+            PartOutput::Digests => encode_digests(&selection.compute_digests(&rows)),
+        })
+    };
+    let bytes = state.codec_pool.run_function(encode_rows).await?;
     let body = ReservedBytes { _reservation: reservation.split_off(bytes.len()), bytes };
     Ok(details.attach_to(Bytes::from_owner(body)))
 }

@@ -7,6 +7,7 @@ mod listings;
 mod multiple_nodes;
 mod proxy;
 mod repetitions;
+mod selections;
 mod upgrades;
 
 use std::path::{Path, PathBuf};

@@ -8,6 +8,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use super::directory::OutputDirectory;
+use super::selection::SelectionArguments;
 use super::{ExportJob, verify_file};
 use crate::bulk::input::InputFile;
 use crate::bulk::manifest::ExportFileName;
@@ -18,6 +19,9 @@ use crate::bulk::run_blocking;
 #[derive(Serialize, Deserialize)]
 pub struct Completion {
     source: ExportSource,
+    /// See [`SelectionArguments::compute_hash`].
+    #[serde(default)]
+    selection_hash: Option<u64>,
     job_path: String,
     index_version: u64,
     file_names: Vec<String>,
@@ -41,11 +45,19 @@ impl Completion {
     pub fn new(
         job: &ExportJob,
         transfer: &TransferArguments,
+        selection: &SelectionArguments,
         file_names: Vec<String>,
         row_count: usize,
     ) -> Self {
         let (source, index_version) = (identify_source(transfer, &job.snapshot), job.export.index_version);
-        Self { source, job_path: job.path.clone(), index_version, file_names, row_count }
+        Self {
+            source,
+            selection_hash: selection.compute_hash(),
+            job_path: job.path.clone(),
+            index_version,
+            file_names,
+            row_count,
+        }
     }
 
     /// Returns the record that an equal command has left for exactly `files`, unless one of them is damaged.
@@ -53,12 +65,15 @@ impl Completion {
         directory: &OutputDirectory,
         transfer: &TransferArguments,
         snapshot: &Option<String>,
+        selection: &SelectionArguments,
         files: &BTreeMap<String, anyhow::Result<InputFile>>,
     ) -> anyhow::Result<Option<Self>> {
         let record = get_record_path(directory)
             .and_then(|path| serde_json::from_slice::<Self>(&std::fs::read(path).ok()?).ok())
             .filter(|record| {
-                record.source == identify_source(transfer, snapshot) && files.keys().eq(&record.file_names)
+                record.source == identify_source(transfer, snapshot)
+                    && record.selection_hash == selection.compute_hash()
+                    && files.keys().eq(&record.file_names)
             });
         if record.is_none() {
             return Ok(None);

@@ -10,7 +10,10 @@ use arrow_array::{
 };
 use arrow_buffer::{NullBuffer, OffsetBuffer};
 use arrow_schema::{Field, SchemaRef};
-use pagevec_index::{AttributeType, ID_FIELD, IdType, RowBatch, ScalarType, Schema, VECTOR_FIELD, Value};
+use pagevec_index::{
+    AttributeType, Attributes, ChangeType, ID_FIELD, IdType, RowBatch, ScalarType, Schema, VECTOR_FIELD,
+    Value,
+};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::{
     ArrowColumnChunk, ArrowRowGroupWriterFactory, ArrowWriterOptions, compute_leaves,
@@ -22,16 +25,30 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::ColumnPath;
 
 use crate::bulk::manifest::{
-    CREATED_BY, EXPORT_ID_KEY, ExportFileName, FileManifest, INDEX_VERSION_KEY, SNAPSHOT_KEY,
+    CREATED_BY, EXPORT_ID_KEY, ExportFileName, FileManifest, INDEX_VERSION_KEY, SINCE_VERSION_KEY,
+    SNAPSHOT_KEY,
 };
 use crate::bulk::protocol::{ExportResponse, PARQUET_SCHEMA_KEY};
 
 /// Columns are encoded in slices, because the encoder needs several bytes of scratch memory per vector component.
 const SLICE_ROW_COUNT: usize = 256;
 
+/// The name and the values of this column are those of Delta Lake's change data feed.
+pub const CHANGE_TYPE_COLUMN: &str = "_change_type";
+
+/// What the files of one export record and contain, beside its description.
+#[derive(Clone, Debug, Default)]
+pub struct FileOptions {
+    pub snapshot_name: Option<String>,
+    pub omits_vector: bool,
+    /// If set, the rows are the changes since this version.
+    pub since_version: Option<u64>,
+}
+
 /// Encodes row groups for one [`ParquetFile`].
 pub struct RowGroupEncoder {
     schema: Schema,
+    options: FileOptions,
     table: SchemaRef,
     factory: ArrowRowGroupWriterFactory,
 }
@@ -45,13 +62,15 @@ pub fn create_parquet_file<W: Write + Send>(
     output: W,
     export: &ExportResponse,
     file_name: Option<&ExportFileName>,
-    snapshot_name: Option<&str>,
+    options: &FileOptions,
 ) -> anyhow::Result<(ParquetFile<W>, RowGroupEncoder)> {
     let schema = export.schema.parse_schema()?;
-    let names = [ID_FIELD, VECTOR_FIELD].into_iter().chain(schema.attributes.keys().map(String::as_str));
-    let fields = names.zip(convert_rows(&schema, RowBatch::default())?).map(|(name, column)| {
-        Field::new(name, column.data_type().clone(), schema.attributes.contains_key(name))
-    });
+    let fields =
+        convert_rows(&schema, options, RowBatch::default(), &[])?.into_iter().map(|(name, column)| {
+            let is_nullable = schema.attributes.contains_key(name)
+                || name == VECTOR_FIELD && options.since_version.is_some();
+            Field::new(name, column.data_type().clone(), is_nullable)
+        });
     let table = Arc::new(arrow_schema::Schema::new(fields.collect::<Vec<_>>()));
     // Embeddings neither repeat nor compress, and their minimum and maximum help no reader.
     let vector_path = ColumnPath::new([VECTOR_FIELD, "list", "element"].map(String::from).to_vec());
@@ -60,7 +79,10 @@ pub fn create_parquet_file<W: Write + Send>(
         KeyValue::new(INDEX_VERSION_KEY.to_owned(), export.index_version.to_string()),
         KeyValue::new(EXPORT_ID_KEY.to_owned(), export.export_id.to_string()),
     ];
-    metadata.extend(snapshot_name.map(|name| KeyValue::new(SNAPSHOT_KEY.to_owned(), name.to_owned())));
+    metadata.extend(options.snapshot_name.clone().map(|name| KeyValue::new(SNAPSHOT_KEY.to_owned(), name)));
+    metadata.extend(
+        options.since_version.map(|version| KeyValue::new(SINCE_VERSION_KEY.to_owned(), version.to_string())),
+    );
     metadata.extend(FileManifest::create_entries(file_name));
     let properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
@@ -69,15 +91,21 @@ pub fn create_parquet_file<W: Write + Send>(
         .set_column_statistics_enabled(vector_path, EnabledStatistics::None)
         .set_created_by(CREATED_BY.to_owned())
         .set_key_value_metadata(Some(metadata));
-    let options = ArrowWriterOptions::new().with_properties(properties.build());
+    let writer_options = ArrowWriterOptions::new().with_properties(properties.build());
     let (writer, factory) =
-        ArrowWriter::try_new_with_options(output, table.clone(), options)?.into_serialized_writer()?;
-    Ok((ParquetFile(writer), RowGroupEncoder { schema, table, factory }))
+        ArrowWriter::try_new_with_options(output, table.clone(), writer_options)?.into_serialized_writer()?;
+    Ok((ParquetFile(writer), RowGroupEncoder { schema, options: options.clone(), table, factory }))
 }
 
 impl RowGroupEncoder {
-    pub fn encode_rows(&self, rows: RowBatch) -> anyhow::Result<Vec<ArrowColumnChunk>> {
-        let columns = self.table.fields().iter().zip(convert_rows(&self.schema, rows)?);
+    /// In a file of changes, `change_types` has one entry per row, and either all or none of them are deletes.
+    pub fn encode_rows(
+        &self,
+        rows: RowBatch,
+        change_types: &[ChangeType],
+    ) -> anyhow::Result<Vec<ArrowColumnChunk>> {
+        let columns = convert_rows(&self.schema, &self.options, rows, change_types)?;
+        let columns = self.table.fields().iter().zip(columns.into_iter().map(|(_, column)| column));
         // The row group's index matters only to encryption. Every column has exactly one leaf.
         let chunks = self.factory.create_column_writers(0)?.into_iter().zip(columns).map(
             |(mut writer, (field, column))| {
@@ -106,23 +134,48 @@ impl<W: Write + Send> ParquetFile<W> {
     }
 }
 
-fn convert_rows(schema: &Schema, rows: RowBatch) -> anyhow::Result<Vec<ArrayRef>> {
+/// Returns the name and the values of each column. A deleted row has only its id.
+fn convert_rows<'a>(
+    schema: &'a Schema,
+    options: &FileOptions,
+    mut rows: RowBatch,
+    change_types: &[ChangeType],
+) -> anyhow::Result<Vec<(&'a str, ArrayRef)>> {
+    let is_deleted = change_types.contains(&ChangeType::Delete);
+    if is_deleted {
+        rows.vectors.clear();
+        rows.attributes.fill(Attributes::default());
+    }
     let id_type = if schema.id_type == IdType::Integer { ScalarType::Uint } else { ScalarType::Text };
     let ids: Vec<Value> = rows.ids.into_iter().map(Value::from).collect();
-    let components = Arc::new(Float32Array::from(rows.vectors));
-    let vectors = FixedSizeListArray::try_new(
-        create_element_field(components.as_ref()),
-        schema.dimension.try_into()?,
-        components,
-        None,
-    )?;
-    let mut columns = vec![convert_scalars(id_type, ids.iter().map(Some))?, Arc::new(vectors) as ArrayRef];
+    let mut columns = vec![(ID_FIELD, convert_scalars(id_type, ids.iter().map(Some))?)];
+    if !options.omits_vector {
+        let components = Arc::new(Float32Array::from(rows.vectors));
+        let field = create_element_field(components.as_ref());
+        let vectors: ArrayRef = if options.since_version.is_none() {
+            Arc::new(FixedSizeListArray::try_new(field, schema.dimension.try_into()?, components, None)?)
+        } else if is_deleted {
+            Arc::new(ListArray::new_null(field, ids.len()))
+        } else {
+            // pyarrow cannot read a null from a Parquet column of lists with a fixed size.
+            let offsets = OffsetBuffer::from_repeated_length(schema.dimension, ids.len());
+            Arc::new(ListArray::try_new(field, offsets, components, None)?)
+        };
+        columns.push((VECTOR_FIELD, vectors));
+    }
     for (name, attribute) in &schema.attributes {
         let values: Vec<_> = rows.attributes.iter().map(|attributes| attributes.get(name)).collect();
-        columns.push(
-            convert_values(attribute.attribute_type, &values)
-                .with_context(|| format!("attribute {name:?}"))?,
-        );
+        let column = convert_values(attribute.attribute_type, &values)
+            .with_context(|| format!("attribute {name:?}"))?;
+        columns.push((name, column));
+    }
+    if options.since_version.is_some() {
+        let names = change_types.iter().map(|change_type| match change_type {
+            ChangeType::Insert => "insert",
+            ChangeType::Update => "update_postimage",
+            ChangeType::Delete => "delete",
+        });
+        columns.push((CHANGE_TYPE_COLUMN, Arc::new(StringArray::from_iter_values(names))));
     }
     Ok(columns)
 }

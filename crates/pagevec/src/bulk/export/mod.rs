@@ -1,14 +1,15 @@
 //! `pagevec export`.
 
+mod changes;
 mod completion;
 mod directory;
 mod encode;
+mod selection;
 #[cfg(test)]
 mod tests;
 
 use std::cell::Cell;
 use std::io::Write;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,28 +20,31 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
-use pagevec_index::RowBatch;
-use reqwest::Method;
+use pagevec_index::{PartChanges, PartId, RowBatch, VersionSide};
 use tempfile::NamedTempFile;
 
+use self::changes::find_changed_parts;
 use self::completion::Completion;
 use self::directory::{
     OutputDirectory, create_hidden_file, has_other_export, identify_local_output, publish_file,
 };
 use self::encode::create_parquet_file;
+use self::selection::{Selection, SelectionArguments};
 use super::bucket::split_bucket_url;
 use super::formats::read_manifest;
 use super::input::InputFile;
 use super::manifest::{ExportFileName, compute_checksum_patch};
 use super::node_pool::{CLEANUP_TIMEOUT, NodePool, TransferArguments, is_not_found, is_refusal};
 use super::progress::{PARTS_TEMPLATE, start_progress_bar};
-use super::protocol::{ExportId, ExportResponse, FindExportsResponse};
+use super::protocol::{ExportId, ExportResponse, FindExportsResponse, PartOutput};
 use super::{run_blocking, run_until_stopped};
 use crate::cli::{ConnectionArguments, listen_for_stop};
 use crate::output::{eprint_line, print_line};
 
 /// A file of a directory is assembled in memory from this many parts, which have at most about 32 MB each.
 const PARTS_PER_FILE: u32 = 8;
+/// Bounds the row groups of a file whose parts have few changed rows.
+const MIN_PART_SIZE_RATIO: f64 = 1.0 / 128.0;
 /// Files of a directory in progress at a time, so that downloads continue while one is being stored.
 const PARALLEL_FILE_COUNT: usize = 2;
 
@@ -52,6 +56,8 @@ pub struct ExportArguments {
     #[arg(long, value_name = "NAME")]
     snapshot: Option<String>,
     #[command(flatten)]
+    selection: SelectionArguments,
+    #[command(flatten)]
     transfer: TransferArguments,
     #[command(flatten, next_help_heading = "Output in a bucket")]
     connection: ConnectionArguments,
@@ -59,16 +65,18 @@ pub struct ExportArguments {
 
 /// Writes the rows of the namespace's current version or of a snapshot as Parquet.
 pub async fn run_export(arguments: ExportArguments) -> anyhow::Result<()> {
-    let ExportArguments { output, snapshot, transfer, connection } = arguments;
+    let ExportArguments { output, snapshot, selection, transfer, connection } = arguments;
     let start_time = Instant::now();
     let pool = NodePool::connect(&transfer).await?;
     let (version, row_count) = if output.to_ascii_lowercase().ends_with(".parquet") {
         ensure!(split_bucket_url(&output).is_none(), "{output}: the output in a bucket must be a directory");
-        export_to_file(pool, &transfer, snapshot, output.clone().into()).await?
+        export_to_file(pool, &transfer, snapshot, &selection, output.clone().into()).await?
     } else {
         let directory =
             OutputDirectory::open(&output, &connection).with_context(|| format!("cannot open {output}"))?;
-        export_to_directory(pool, &transfer, snapshot, &directory).await.context(output.clone())?
+        export_to_directory(pool, &transfer, snapshot, &selection, &directory)
+            .await
+            .context(output.clone())?
     };
     let seconds = start_time.elapsed().as_secs_f64();
     print_line!("wrote {row_count} rows of version {version} to {output} in {seconds:.1} s");
@@ -123,6 +131,7 @@ async fn export_to_file(
     pool: NodePool,
     transfer: &TransferArguments,
     snapshot: Option<String>,
+    arguments: &SelectionArguments,
     path: PathBuf,
 ) -> anyhow::Result<(u64, usize)> {
     let (file, temporary_path) = create_hidden_file(&path, &path)?.into_parts();
@@ -134,7 +143,10 @@ async fn export_to_file(
         ExportJob::open(pool, transfer, snapshot, (output_key, true), has_running_command, None, stop_signal)
             .await?;
     let outcome = run_until_stopped(job.stop_signal.clone(), async {
-        let (file, row_count) = job.write_parts(0..job.export.part_count, None, file).await?;
+        let selection = job.open_selection(arguments).await?;
+        let parts = job.list_parts(&selection).await?;
+        let progress = start_progress_bar("exporting", PARTS_TEMPLATE, parts.len() as u64);
+        let (file, row_count) = job.write_parts(&selection, &parts, None, file, &progress).await?;
         run_blocking(move || {
             let (offset, checksum) =
                 compute_checksum_patch(&InputFile::from_path(&temporary_path.to_string_lossy())?)?;
@@ -144,7 +156,6 @@ async fn export_to_file(
         .await
     })
     .await;
-    job.progress.finish_and_clear();
     job.pool.release_job(&job.path).await;
     Ok((job.export.index_version, outcome?))
 }
@@ -154,12 +165,14 @@ async fn export_to_directory(
     pool: NodePool,
     transfer: &TransferArguments,
     snapshot: Option<String>,
+    arguments: &SelectionArguments,
     directory: &OutputDirectory,
 ) -> anyhow::Result<(u64, usize)> {
     const NOT_RESUMABLE: &str = "the directory is not empty, and its files are not from an unfinished export";
     let _lock = directory.lock_output().await?;
     let mut existing_files = directory.list_files().await?;
-    if let Some(completion) = Completion::find_record(directory, transfer, &snapshot, &existing_files).await?
+    if let Some(completion) =
+        Completion::find_record(directory, transfer, &snapshot, arguments, &existing_files).await?
     {
         eprint_line!("resuming: an interrupted command has already written all files");
         return completion.finish_export(directory, &pool).await;
@@ -184,9 +197,27 @@ async fn export_to_directory(
     if job_id.is_some() {
         job.check_resumed_snapshot(transfer, readable_files).await?;
     }
-    let ExportResponse { index_version, part_count, .. } = job.export;
-    let export_name = format!("{}-{index_version}", transfer.namespace.trim_start_matches(['.', '_']));
-    let file_count = part_count.div_ceil(PARTS_PER_FILE).max(1);
+    let plan = run_until_stopped(job.stop_signal.clone(), async {
+        let selection = job.open_selection(arguments).await?;
+        let export_name = selection.format_export_name(&transfer.namespace);
+        let mut existing_names = existing_files.keys().filter_map(|name| ExportFileName::parse_path(name));
+        if let Some(name) = existing_names.find(|name| name.export_name != export_name) {
+            anyhow::bail!(
+                "{NOT_RESUMABLE} with these options: {name} has another version, or other values of --filters, \
+                 --exclude-attributes or --since; to abandon that export, remove its files and send DELETE {}",
+                job.path
+            );
+        }
+        Ok((job.list_parts(&selection).await?, selection, export_name))
+    })
+    .await;
+    if plan.is_err() && job_id.is_none() {
+        job.pool.release_job(&job.path).await;
+    }
+    let (parts, selection, export_name) = plan?;
+    let progress = start_progress_bar("exporting", PARTS_TEMPLATE, parts.len() as u64);
+    let file_parts = divide_among_files(&parts);
+    let file_count = file_parts.len() as u32;
     let existing_count = existing_files.len();
     let files = (1..=file_count).map(|file_number| {
         let name = ExportFileName { export_name: export_name.clone(), file_number, file_count };
@@ -201,19 +232,19 @@ async fn export_to_directory(
     let is_resumable = Cell::new(existing_count > 0);
     let writes =
         futures::stream::iter(files).map(async |(existing_file, name): (Option<_>, ExportFileName)| {
-            let parts =
-                (name.file_number - 1) * PARTS_PER_FILE..part_count.min(name.file_number * PARTS_PER_FILE);
+            let parts = file_parts[name.file_number as usize - 1];
             if let Some(file) = existing_file {
                 let expected_name = name.clone();
                 match run_blocking(move || verify_file(&file?, &expected_name)).await {
                     Ok(row_count) => {
-                        job.progress.inc(parts.len() as u64);
+                        progress.inc(parts.len() as u64);
                         return Ok(row_count);
                     }
-                    Err(error) => job.progress.suspend(|| eprint_line!("rewriting {name}: {error:#}")),
+                    Err(error) => progress.suspend(|| eprint_line!("rewriting {name}: {error:#}")),
                 }
             }
-            let (content, row_count) = job.write_parts(parts, Some(&name), Vec::new()).await?;
+            let (content, row_count) =
+                job.write_parts(&selection, parts, Some(&name), Vec::new(), &progress).await?;
             let content = run_blocking(move || insert_checksum(content)).await?;
             directory.write_file(&name.to_string(), content).await?;
             is_resumable.set(true);
@@ -245,10 +276,36 @@ async fn export_to_directory(
             "another program has added or removed files during the export; export to a directory of its own"
         );
     }
-    job.progress.finish_and_clear();
-    Completion::new(&job, transfer, expected_names, row_counts.iter().sum())
+    progress.finish_and_clear();
+    Completion::new(&job, transfer, arguments, expected_names, row_counts.iter().sum())
         .finish_export(directory, &job.pool)
         .await
+}
+
+/// A part, or its changed rows. It becomes one row group.
+struct OutputPart {
+    id: PartId,
+    changes: Option<PartChanges>,
+    /// The share of the part's rows that the output has.
+    size_ratio: f64,
+}
+
+/// Returns the parts of each file. There is at least one file.
+fn divide_among_files(parts: &[OutputPart]) -> Vec<&[OutputPart]> {
+    let mut files = Vec::new();
+    let mut first_index = 0;
+    let mut file_size = 0.0;
+    for (index, part) in parts.iter().enumerate() {
+        let part_size = part.size_ratio.max(MIN_PART_SIZE_RATIO);
+        if file_size + part_size > PARTS_PER_FILE.into() {
+            files.push(&parts[first_index..index]);
+            first_index = index;
+            file_size = 0.0;
+        }
+        file_size += part_size;
+    }
+    files.push(&parts[first_index..]);
+    files
 }
 
 /// Checks that `file` is the undamaged file `expected_name`, and returns its row count. It blocks.
@@ -274,7 +331,6 @@ struct ExportJob {
     export: ExportResponse,
     snapshot: Option<String>,
     concurrency: usize,
-    progress: ProgressBar,
     stop_signal: StopSignal,
 }
 
@@ -344,14 +400,12 @@ impl ExportJob {
             snapshot.is_some() || export.index_version + 1 >= export.export_id,
             "the directory has an unfinished export of a snapshot: pass --snapshot"
         );
-        let progress = start_progress_bar("exporting", PARTS_TEMPLATE, export.part_count.into());
         Ok(Self {
             pool,
             path: format!("{path}/{}", export.export_id),
             export,
             snapshot,
             concurrency: transfer.concurrency.get(),
-            progress,
             stop_signal,
         })
     }
@@ -385,27 +439,45 @@ impl ExportJob {
         Ok(())
     }
 
+    async fn open_selection(&self, arguments: &SelectionArguments) -> anyhow::Result<Selection> {
+        Selection::open(&self.pool, &self.path, self.export.clone(), arguments.clone()).await
+    }
+
+    async fn list_parts(&self, selection: &Selection) -> anyhow::Result<Vec<OutputPart>> {
+        if let Some(since) = selection.description.since {
+            return find_changed_parts(&self.pool, selection, since, self.concurrency).await;
+        }
+        let describe_part = |index| OutputPart {
+            id: PartId { side: VersionSide::Target, index },
+            changes: None,
+            size_ratio: 1.0,
+        };
+        Ok((0..selection.description.export.part_count).map(describe_part).collect())
+    }
+
     /// Writes `parts` to `output` as one Parquet file. Returns the output and the number of rows.
     async fn write_parts<W: Write + Send + 'static>(
         &self,
-        parts: Range<u32>,
+        selection: &Selection,
+        parts: &[OutputPart],
         file_name: Option<&ExportFileName>,
         output: W,
+        progress: &ProgressBar,
     ) -> anyhow::Result<(W, usize)> {
+        let options = selection.create_file_options(self.snapshot.clone());
         let (mut file, encoder) =
-            create_parquet_file(output, &self.export, file_name, self.snapshot.as_deref())?;
+            create_parquet_file(output, &selection.description.export, file_name, &options)?;
         let encoder = Arc::new(encoder);
-        let row_groups = futures::stream::iter(parts).map(async |part_index| {
-            let path = format!("{}/parts/{part_index}", self.path);
-            let body = self
-                .pool
-                .send_request(async |client| client.send_bytes(Method::GET, &path, Bytes::new()).await)
-                .await?;
+        let row_groups = futures::stream::iter(parts).map(async |OutputPart { id, changes, .. }| {
+            let row_indexes = changes.as_ref().map(|changes| changes.row_indexes.iter().collect());
+            let change_types =
+                Vec::from_iter(changes.iter().flat_map(|changes| changes.list_change_types(id.side)));
+            let body = selection.download_part(&self.pool, *id, PartOutput::Rows, row_indexes).await?;
             let encoder = encoder.clone();
             run_blocking(move || {
                 let rows = RowBatch::decode(&body)?;
                 drop(body);
-                Ok((rows.len(), encoder.encode_rows(rows)?))
+                Ok((rows.len(), encoder.encode_rows(rows, &change_types)?))
             })
             .await
         });
@@ -415,7 +487,7 @@ impl ExportJob {
                 file = run_blocking(move || file.append_row_group(chunks).map(|()| file)).await?;
             }
             total_row_count += row_count;
-            self.progress.inc(1);
+            progress.inc(1);
         }
         Ok((file.finish_file()?, total_row_count))
     }

@@ -17,7 +17,7 @@ use super::spark::SparkMetadata;
 use super::table_layout::{TableLayout, list_leaf_fields};
 use super::{Chunk, ChunkTask, ChunkTasks, FileHeader, PANDAS_INDEX_COLUMN, ReadOptions};
 use crate::bulk::input::InputFile;
-use crate::bulk::manifest::{ExportOrigin, FileManifest, find_metadata};
+use crate::bulk::manifest::{ExportOrigin, FileManifest, SINCE_VERSION_KEY, find_metadata};
 use crate::bulk::protocol::{PARQUET_SCHEMA_KEY, WireSchema};
 
 pub fn open_parquet(
@@ -28,8 +28,13 @@ pub fn open_parquet(
     let source = ReadAheadSource::new(file.clone());
     let footer = read_footer(&source)?;
     let metadata = footer.metadata().file_metadata();
-    let layout = create_layout(&footer, options)?;
     let manifest = FileManifest::from_metadata(metadata);
+    anyhow::ensure!(
+        manifest.is_none() || find_metadata(metadata, SINCE_VERSION_KEY).is_none(),
+        "the file has the changes of an export with --since, and an import cannot apply its deletes; send its rows as \
+         writes, by their _change_type"
+    );
+    let layout = create_layout(&footer, options)?;
     let header = FileHeader {
         column_names: layout.column_names.clone(),
         has_unlisted_columns: layout.has_map(),
