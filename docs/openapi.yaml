@@ -995,6 +995,7 @@ components:
                     attributes: {type: array, items: {type: string}, minItems: 1, maxItems: 8}
                     limit: {$ref: "#/components/schemas/RowCount"}
         offset: {type: integer, minimum: 0}
+        cursor: {type: string, description: "The next_cursor of the previous page. Excludes offset, aggregate_by and rerank_by"}
         filters: {$ref: "#/components/schemas/Filter"}
         include_attributes: {oneOf: [{type: boolean}, {type: array, items: {type: string}}]}
         exclude_attributes: {type: array, items: {type: string}}
@@ -1073,6 +1074,7 @@ components:
       type: object
       properties:
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        next_cursor: {type: string, description: "Present if rows is a full page, which further rows may follow"}
         aggregations: {type: object, additionalProperties: {type: integer}}
         aggregation_groups: {type: array, items: {type: object}}
     QueryResponse:

@@ -172,7 +172,8 @@ def test_a_multi_query_equals_its_queries(namespace):
         answer = namespace.multi_query(queries=subset, vector_encoding="base64")
         for query, result in zip(subset, answer.results, strict=True):
             expected = namespace.query(**query, vector_encoding="base64").to_dict()
-            assert len(result.to_dict()) == 1 and result.to_dict().items() <= expected.items()
+            common_names = {"index_version", "performance", "billing"}
+            assert result.to_dict() == {name: expected[name] for name in expected.keys() - common_names}
 
 
 @pytest.mark.parametrize(

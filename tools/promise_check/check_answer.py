@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from .grouping import count_groups, limit_rows, order_rows
+from .grouping import count_groups, get_row_limit, limit_rows, order_rows, select_page_candidates
 from .history import Event, Json, parse_id
 from .model import RowTable, find_required_matters
 from .text_model import is_keyword_ranking
@@ -36,6 +36,8 @@ def classify_read(event: Event) -> str:
         return "exact search"
     if "max_distance" in request:
         return "search with max_distance"
+    if "cursor" in request:
+        return "search with cursor"
     if "limit" in request:
         return "search with limit.per"
     return "filtered search" if "filters" in request else "search"
@@ -62,10 +64,10 @@ def check_ranking(table: RowTable, event: Event, matches: np.ndarray, positions:
     sort_keys = [(row["$dist"], row["id"]) for row in rows]
     if sort_keys != sorted(sort_keys):
         return Verdict(f"rows do not ascend by distance and id: {sort_keys}")
-    if len(limit_rows(table, matches[positions], event.request)) < len(rows):
+    if len(limit_rows(table, matches[positions], event)) < len(rows):
         return Verdict(f"rows {[row['id'] for row in rows]} exceed a limit")
     order = np.argsort(distances)
-    nearest = distances[order[limit_rows(table, matches[order], event.request)[offset:]]]
+    nearest = distances[order[limit_rows(table, matches[order], event)[offset:]]]
     is_exact, min_count = classify_read(event) == "exact search", len(nearest)
     if (max_distance := event.request.get("max_distance")) is not None:
         if max(reported, default=0) > max_distance:
@@ -93,7 +95,7 @@ def check_scores(
     if not np.allclose(reported, scores[positions], rtol=SCORE_TOLERANCE, atol=0):
         return Verdict(f"scores {reported} differ from {scores[positions].tolist()}")
     order = np.argsort(-scores, kind="stable")[: np.count_nonzero(scores)]
-    expected = order[limit_rows(table, matches[order], request)[request.get("offset", 0) :]]
+    expected = order[limit_rows(table, matches[order], event)[request.get("offset", 0) :]]
     distinct_scores = np.unique(scores)
     has_near_tie = (np.diff(distinct_scores) <= SCORE_TOLERANCE * distinct_scores[1:]).any()
     is_best = np.array_equal(positions, expected) or (
@@ -114,15 +116,21 @@ def check_answer(table: RowTable, snapshot: np.ndarray, event: Event) -> Verdict
     if read_type == "group count":
         groups, expected = event.response["aggregation_groups"], count_groups(table, matches, request)
         return Verdict(None if groups == expected else f"groups {groups[:20]} differ from {expected[:20]}")
+    if "cursor" in request:
+        matches = select_page_candidates(table, matches, event, "search" not in read_type)
+    if "cursor" in request and ("next_cursor" in event.response) != (
+        len(event.response["rows"]) == get_row_limit(request)
+    ):
+        return Verdict("next_cursor must be present exactly if the page is full")
     rows, matching_ids = event.response["rows"], table.ids[matches]
     ids = np.array([parse_id(row["id"]) for row in rows], dtype=np.int64)
     if len(set(ids.tolist())) != len(ids):
         return Verdict("an id is returned twice")
     if (extra_ids := np.setdiff1d(ids, matching_ids, assume_unique=True)).size:
-        return Verdict(f"ids {extra_ids[:10]} are deleted, uncommitted or outside the filter")
+        return Verdict(f"ids {extra_ids[:10]} are deleted, uncommitted, repeated or outside the filter")
     if "search" not in read_type:
         ordered = matches[order_rows(table, matches, request.get("rank_by", ["id", "asc"]))]
-        expected_ids = table.ids[ordered[limit_rows(table, ordered, request)[request.get("offset", 0) :]]]
+        expected_ids = table.ids[ordered[limit_rows(table, ordered, event)[request.get("offset", 0) :]]]
         if len(ids) != len(expected_ids) or (read_type != "export" and (ids != expected_ids).any()):
             missing_ids = np.setdiff1d(expected_ids, ids)[:10]
             return Verdict(

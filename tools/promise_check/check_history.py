@@ -28,6 +28,7 @@ REQUIRED_COUNTS = [
     "checked: group count",
     "checked: search with limit.per",
     "checked: search with max_distance",
+    "checked: search with cursor",
     "checked: multi-query",
     "checked: eventual query",
     "checked: export",

@@ -27,6 +27,8 @@ class Event:
     status: int | None
     response: Json
     headers: dict[str, str] = field(default_factory=dict)
+    # For a query with a cursor, the rows of the earlier pages with all their attributes.
+    earlier_rows: list[Json] = field(default_factory=list)
 
     @property
     def version(self) -> int | None:

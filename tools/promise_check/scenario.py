@@ -89,7 +89,7 @@ class Scenario:
         steps: list[Step] = [self.lifecycle.run_lifecycle, self.lifecycle.run_full_scan]
         steps += [partial(self.lifecycle.run_eventual_query, is_full_scan=True)]
         for workload in self.workloads:
-            steps += [workload.run_eventual_query]
+            steps += [workload.run_eventual_query, workload.run_paged_query]
             steps += [partial(workload.run_write, owner=owner) for owner in range(WRITER_COUNT)]
             steps += [workload.run_query] * QUERY_CLIENT_COUNT + [workload.run_review_query] * 2
             steps += [
@@ -106,6 +106,7 @@ class Scenario:
             self.patches.run_query,
             self.patches.run_query,
             self.patches.run_review_query,
+            self.patches.run_paged_query,
             self.patches.run_audit,
             self.patches.run_export,
         ]

@@ -65,3 +65,29 @@ def test_only_the_right_answer_passes(query: Json, right_answer: Json, wrong_ans
             table, np.arange(len(ROWS)), Event("query", "docs", 0, 2, 3, query, 200, answer)
         )
         assert (verdict.mismatch is None) == (answer is right_answer), verdict
+
+
+@pytest.mark.parametrize(
+    ("query", "right_answer", "wrong_answers"),
+    [
+        (SEARCH | {"top_k": 4}, build_hits((1, 4), (2, 9), (3, 16)), [build_hits((2, 9), (3, 16))]),
+        (
+            SEARCH | PER_MATTER,
+            build_hits((2, 9), (3, 16)) | {"next_cursor": "b"},
+            [build_hits((1, 4), (2, 9)) | {"next_cursor": "b"}, build_hits((2, 9), (3, 16))],
+        ),
+        (
+            {"rank_by": ["matter", "desc"], "top_k": 5},
+            build_ids(1, 3, 2),
+            [build_ids(0, 1, 3, 2), build_ids(3, 2)],
+        ),
+    ],
+)
+def test_only_the_right_second_page_passes(
+    query: Json, right_answer: Json, wrong_answers: list[Json]
+) -> None:
+    table = RowTable([Event("write", "docs", 0, 0, 1, build_write(ROWS), 200, {})])
+    for answer in [right_answer, *wrong_answers]:
+        event = Event("query", "docs", 0, 2, 3, query | {"cursor": "a"}, 200, answer, earlier_rows=ROWS[:1])
+        verdict = check_answer(table, np.arange(len(ROWS)), event)
+        assert (verdict.mismatch is None) == (answer is right_answer), verdict

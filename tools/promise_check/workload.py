@@ -149,6 +149,21 @@ class Workload:
         self.client.call("query", "POST", "v2/query", body)
         time.sleep(source.uniform(0, 0.1))
 
+    def run_paged_query(self, source: random.Random) -> None:
+        generate = source.choice([self.generator.generate_query, self.generator.generate_review_query])
+        body = {name: value for name, value in generate(source).items() if name != "offset"} | ALL_FIELDS
+        if "aggregate_by" in body:
+            return
+        earlier_rows: list[Json] = []
+        for _ in range(5):
+            event = self.client.call("query", "POST", "v2/query", body)
+            event.earlier_rows = earlier_rows
+            time.sleep(source.uniform(0, 0.2))
+            if "next_cursor" not in event.response:
+                break
+            earlier_rows = earlier_rows + event.response["rows"]
+            body = body | {"cursor": event.response["next_cursor"]}
+
     def poll_publications(self, _source: random.Random) -> None:
         self.client.call("versions", "GET", "v1/versions")
         time.sleep(2)

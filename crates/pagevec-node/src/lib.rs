@@ -27,4 +27,7 @@ pub use pagevec_serving::{
     ReadVersion, RetentionService, Scope, SnapshotDescription, SortKey, Stage, StageDurations,
     TextSearchRequest, WriteOutcome, check_namespace_name, get_stage_durations, measure_stages, recover_head,
 };
+pub use pagevec_serving::{
+    Continuation, Cursor, MAX_CURSOR_ENTRY_COUNT, MAX_CURSOR_GROUP_BYTES, OrderPosition,
+};
 pub use process_usage::ProcessUsage;

@@ -185,7 +185,7 @@ impl Node {
         requests: &[ReadRequest],
         quota: &ReadQuota,
     ) -> Result<BatchOutcome> {
-        let batch = ReadBatch { requests, version: ReadVersion::Current };
+        let batch = ReadBatch { requests, cursors: &[], version: ReadVersion::Current };
         self.execute_batch(scope, batch, &mut self.admit_query(scope)?, quota).await
     }
 
@@ -196,7 +196,7 @@ impl Node {
         requests: &[ReadRequest],
         max_staleness: Duration,
     ) -> Result<BatchOutcome> {
-        let batch = ReadBatch { requests, version: ReadVersion::Recent { max_staleness } };
+        let batch = ReadBatch { requests, cursors: &[], version: ReadVersion::Recent { max_staleness } };
         self.execute_batch(scope, batch, &mut self.admit_query(scope)?, &ReadQuota::default()).await
     }
 
@@ -207,13 +207,13 @@ impl Node {
         snapshot: &OpenSnapshot,
         requests: &[ReadRequest],
     ) -> Result<BatchOutcome> {
-        let batch = ReadBatch { requests, version: ReadVersion::Snapshot(snapshot) };
+        let batch = ReadBatch { requests, cursors: &[], version: ReadVersion::Snapshot(snapshot) };
         self.execute_batch(scope, batch, &mut self.admit_query(scope)?, &ReadQuota::default()).await
     }
 
     /// Finds the nearest rows.
     pub async fn query(&self, scope: &Scope, request: SearchRequest) -> Result<QueryOutcome> {
-        let BatchOutcome { version, mut results, statistics } =
+        let BatchOutcome { version, mut results, statistics, .. } =
             self.read_batch(scope, &[request.into()], &ReadQuota::default()).await?;
         let Some(ReadResult::Hits(hits)) = results.pop() else { unreachable!("a search returns hits") };
         Ok(QueryOutcome { version, hits, statistics })
@@ -221,7 +221,7 @@ impl Node {
 
     /// Returns the first matching rows.
     pub async fn lookup(&self, scope: &Scope, request: LookupRequest) -> Result<LookupOutcome> {
-        let BatchOutcome { version, mut results, statistics } =
+        let BatchOutcome { version, mut results, statistics, .. } =
             self.read_batch(scope, &[ReadRequest::Lookup(request)], &ReadQuota::default()).await?;
         let Some(ReadResult::Rows(rows)) = results.pop() else { unreachable!("a lookup returns rows") };
         Ok(LookupOutcome { version, rows, statistics })

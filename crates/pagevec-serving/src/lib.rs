@@ -3,6 +3,7 @@
 //! [`Serving`] constructs the components. ARCHITECTURE.md follows one query and one write through them.
 
 mod artifacts;
+mod cursor;
 mod election;
 mod fallback;
 mod head;
@@ -33,6 +34,7 @@ mod warm_list;
 mod write;
 
 pub use artifacts::Artifacts;
+pub use cursor::{Continuation, Cursor, MAX_CURSOR_ENTRY_COUNT, MAX_CURSOR_GROUP_BYTES, OrderPosition};
 pub use head::{HeadReader, is_durable_head, recover_head};
 pub use indexer_notifier::{IndexerNotifier, LATE_SWAP_DELAY, WAKE_TIMEOUT, Wake, find_job_holder};
 pub use limits::{IdempotencyLimits, Limits};

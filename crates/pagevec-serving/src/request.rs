@@ -9,6 +9,7 @@ use pagevec_index::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::cursor::Continuation;
 use crate::retention::PurgeStatus;
 use crate::write::WriteTargets;
 
@@ -132,6 +133,8 @@ pub struct BatchOutcome {
     pub version: u64,
     /// In the order of the requests.
     pub results: Vec<ReadResult>,
+    /// For each result that is a full page of rows, how its query continues.
+    pub continuations: Vec<Option<Continuation>>,
     /// Work counts of all of them together.
     pub statistics: QueryStatistics,
 }

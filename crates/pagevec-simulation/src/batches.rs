@@ -1,17 +1,30 @@
 //! Checked requests with several reads, among them orders, group counts, group limits and distance limits.
 
+use std::slice;
+
 use pagevec_index::{Metric, RowId, SearchRequest, Strategy};
 use pagevec_node::{
-    BatchOutcome, FoundRow, GroupCountRequest, GroupKey, GroupLimit, LookupRequest, QueryOutcome, ReadQuota,
-    ReadRequest, ReadResult, Result, Scope, SortKey,
+    BatchOutcome, Error, ErrorCode, FoundRow, GroupCountRequest, GroupKey, GroupLimit, LookupRequest,
+    QueryOutcome, ReadBatch, ReadQuota, ReadRequest, ReadResult, ReadVersion, Result, Scope, SortKey,
 };
+use tokio::time::sleep;
 
 use crate::labels::list_label_searches;
 use crate::model::Version;
+use crate::page_model::PageHistory;
 use crate::read_model::check_read;
 use crate::simulation::GROUP_COUNT;
-use crate::table::{Shape, create_group_filter};
+use crate::table::{Row, Shape, create_group_filter};
 use crate::{Query, Simulation};
+
+fn list_rows(version: &Version) -> Vec<FoundRow> {
+    let create_row = |(id, row): (&u64, &Row)| FoundRow {
+        id: RowId::Integer(*id),
+        vector: Some(row.vector.to_vec()),
+        attributes: Some(row.create_attributes()),
+    };
+    version.table.iter().map(create_row).collect()
+}
 
 impl Simulation {
     pub(crate) fn draw_reads(&self, shape: Shape) -> Vec<ReadRequest> {
@@ -78,7 +91,7 @@ impl Simulation {
             let (outcome, expected) =
                 self.check_version(name, Some(shape), read, |outcome| outcome.version).await?;
             self.check_batch(name, &expected, &requests, &outcome);
-            let BatchOutcome { version, mut results, statistics } = outcome;
+            let BatchOutcome { version, mut results, statistics, .. } = outcome;
             let Some(ReadResult::Hits(hits)) = results.pop() else {
                 unreachable!("check_batch has compared the kinds")
             };
@@ -87,6 +100,62 @@ impl Simulation {
         };
         let (result, other_result) = futures::join!(send_batch(), send_batch());
         result.and(other_result)
+    }
+
+    /// Reads up to four pages of a random query, each from a random node and at the version of its time.
+    pub(crate) async fn run_page_operation(&self, name: &'static str) -> Result<()> {
+        let shape = self.choose_shape(name);
+        let mut request = self.draw_read(shape);
+        let (offset, row_count) = match &mut request {
+            ReadRequest::Search { request, offset, .. } => (offset, &mut request.top_k),
+            ReadRequest::TextSearch(search) => (&mut search.offset, &mut search.top_k),
+            ReadRequest::Lookup(lookup) => (&mut lookup.offset, &mut lookup.limit),
+            ReadRequest::Count(_) | ReadRequest::GroupCounts(_) => return Ok(()),
+        };
+        *offset = 0;
+        *row_count = self.random.choose(&[1, 3, 12]);
+        let mut history = PageHistory::default();
+        let first_version = self.with_namespace(name, |namespace| namespace.head.version);
+        for page_index in 0..4 {
+            let sent_request = request.clone();
+            let cursors = [history.cursor.take()];
+            let read = self.call_node(self.choose_node(), async move |node| {
+                let scope = Scope::anonymous(name);
+                let requests = slice::from_ref(&sent_request);
+                let batch = ReadBatch { requests, cursors: &cursors, version: ReadVersion::Current };
+                node.execute_batch(&scope, batch, &mut node.admit_query(&scope)?, &ReadQuota::default()).await
+            });
+            let read = async {
+                read.await.map_err(|error| {
+                    match error.message.contains("cursor belongs to another namespace") {
+                        true => {
+                            self.check_deletion_since(name, first_version);
+                            Error::new(ErrorCode::VersionRetired, error.message)
+                        }
+                        false => error,
+                    }
+                })
+            };
+            let (outcome, expected) =
+                self.check_version(name, Some(shape), read, |outcome| outcome.version).await?;
+            let shape = expected.shape.expect("a read succeeded on a missing namespace");
+            history.add_page(shape, &list_rows(&expected), &request, &outcome);
+            if page_index > 0 {
+                self.count_event("later page");
+            }
+            if history.cursor.is_none() {
+                break;
+            }
+            sleep(self.random.draw_duration(0..=500)).await;
+        }
+        Ok(())
+    }
+
+    fn check_deletion_since(&self, name: &str, first_version: u64) {
+        let was_deleted = self.with_namespace(name, |namespace| {
+            namespace.has_version(first_version, |version| version.shape.is_none())
+        });
+        assert!(was_deleted, "a cursor was refused, but {name} exists since version {first_version}");
     }
 
     /// Sends keyword searches for all rows to the node `index`, and checks them.
@@ -110,11 +179,7 @@ impl Simulation {
         requests: &[ReadRequest],
         outcome: &BatchOutcome,
     ) {
-        let rows = Vec::from_iter(expected.table.iter().map(|(id, row)| FoundRow {
-            id: RowId::Integer(*id),
-            vector: Some(row.vector.to_vec()),
-            attributes: Some(row.create_attributes()),
-        }));
+        let rows = list_rows(expected);
         assert_eq!(outcome.results.len(), requests.len());
         for (request, result) in requests.iter().zip(&outcome.results) {
             check_read(

@@ -72,6 +72,17 @@ fn score_rows(rows: &[&FoundRow], rank_by: &Json) -> Vec<f64> {
 /// Panics unless `hits` answer `request`, whose ranking is `rank_by`. `rows` are those of the statistics, with all their
 /// fields. The request must include those fields and have a conformed filter.
 pub fn check_text_hits(rows: &[&FoundRow], rank_by: &Json, request: &TextSearchRequest, hits: &[Hit]) {
+    check_text_hits_after(rows, rank_by, request, hits, &[]);
+}
+
+/// Like [`check_text_hits`], but `earlier_rows` count toward the group limit.
+pub(crate) fn check_text_hits_after(
+    rows: &[&FoundRow],
+    rank_by: &Json,
+    request: &TextSearchRequest,
+    hits: &[Hit],
+    earlier_rows: &[FoundRow],
+) {
     let context = format!("{rank_by}, {:?}, rows {}..{}", request.filter, request.offset, request.top_k);
     let is_match = |(score, row): &(f64, &&FoundRow)| {
         let attributes = row.attributes.as_ref().unwrap();
@@ -83,7 +94,7 @@ pub fn check_text_hits(rows: &[&FoundRow], rank_by: &Json, request: &TextSearchR
     });
     let ranks_by_id = BTreeMap::from_iter(ranked.iter().map(|(_, row)| &row.id).zip(0..));
     let mut admitted_rows = Vec::from_iter(ranked.iter().map(|&(_, &row)| row));
-    apply_group_limit(&mut admitted_rows, request.group_limit.as_ref());
+    apply_group_limit(&mut admitted_rows, request.group_limit.as_ref(), earlier_rows);
     let expected_ranks =
         admitted_rows.iter().take(request.top_k).skip(request.offset).map(|row| ranks_by_id[&row.id]);
     assert_eq!(hits.len(), expected_ranks.len(), "{context}");

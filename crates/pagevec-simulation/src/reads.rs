@@ -105,7 +105,7 @@ impl Simulation {
         });
         let current_version = self.get_head(name).version;
         let first_version = self.with_namespace(name, |namespace| namespace.find_past_version(max_staleness));
-        let (BatchOutcome { version, mut results, statistics }, expected) = self
+        let (BatchOutcome { version, mut results, statistics, .. }, expected) = self
             .check_version_from(name, first_version, Some(shape), read, |outcome| outcome.version)
             .await?;
         let Some(ReadResult::Hits(hits)) = results.pop() else { unreachable!("a search returns hits") };

@@ -108,7 +108,7 @@ impl Simulation {
             let snapshot = node.open_snapshot(&Scope::anonymous(name), &owned_name).await?;
             let requests =
                 [ReadRequest::Search { request, offset: 0, group_limit: None }, ReadRequest::Count(None)];
-            let BatchOutcome { version, results, statistics } =
+            let BatchOutcome { version, results, statistics, .. } =
                 node.read_snapshot(&Scope::anonymous(name), &snapshot, &requests).await?;
             let [ReadResult::Hits(hits), ReadResult::Count(count)] = &results[..] else {
                 panic!("{results:?}")

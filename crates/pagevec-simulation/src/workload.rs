@@ -157,6 +157,7 @@ impl Simulation {
     async fn run_batch_client(self: Arc<Self>, end: Instant) {
         while Instant::now() < end {
             let _ = self.run_batch_operation(NAMES[0]).await;
+            let _ = self.run_page_operation(NAMES[0]).await;
             sleep(self.random.draw_duration(200..=4000)).await;
         }
     }

@@ -113,7 +113,7 @@ fn check_body(Input { payload, .. }: &Input) -> bool {
     let outcomes = [
         parse_write(payload).map(|write| check_write(&write.request)),
         parse_schema_update(payload).map(|request| check_write(&request)),
-        parse_query(payload).map(|_| true),
+        parse_query("documents", payload).map(|_| true),
         parse_recall(payload).map(|_| true),
         Ok(RowBatch::decode(&part)
             .is_ok_and(|upserts| check_write(&WriteRequest { upserts, ..Default::default() }))),

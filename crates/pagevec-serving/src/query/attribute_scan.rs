@@ -25,17 +25,15 @@ pub(super) struct AttributeScan<'a> {
 }
 
 impl<'a> AttributeScan<'a> {
+    /// `filter` must be derived from a conformed one.
     pub fn new(
         service: &'a QueryService,
         namespace: &'a Namespace,
         version: &'a LoadedVersion,
-        mut filter: Option<Filter>,
+        filter: Option<Filter>,
         reads: &'a ReadSet,
-    ) -> Result<Self> {
-        if let Some(filter) = &mut filter {
-            version.get_schema().conform_filter(filter)?;
-        }
-        Ok(Self { service, namespace, version, stages: ScanStages::new(service, reads), filter, bound: None })
+    ) -> Self {
+        Self { service, namespace, version, stages: ScanStages::new(service, reads), filter, bound: None }
     }
 
     /// Executes `select` on the current attributes. The columns lack the log's patches, so the patched rows are fetched

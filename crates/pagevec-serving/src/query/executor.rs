@@ -17,6 +17,7 @@ use super::snapshot::OpenSnapshot;
 use super::speculation::{drive_abandoned_rounds, speculate_read};
 use super::version_reader::{BatchState, VersionReader};
 use crate::artifacts::Artifacts;
+use crate::cursor::Cursor;
 use crate::namespace::Namespace;
 use crate::request::{BatchOutcome, ReadRequest};
 use crate::scope::Scope;
@@ -40,6 +41,8 @@ pub enum ReadVersion<'a> {
 #[derive(Clone, Copy)]
 pub struct ReadBatch<'a> {
     pub requests: &'a [ReadRequest],
+    /// The cursor of each of `requests` that asks for a later page. It can be shorter than those.
+    pub cursors: &'a [Option<Cursor>],
     pub version: ReadVersion<'a>,
 }
 
@@ -136,7 +139,9 @@ impl Execution<'_> {
                 ReadVersion::Snapshot(snapshot) => {
                     // The segments may never fit in memory. Concurrent stages would then always exceed the limit on cold bytes.
                     state.lookups.stage_lock = Some(Arc::default());
-                    self.create_reader(snapshot.get_version(), &state).execute_batch(batch.requests).await
+                    self.create_reader(snapshot.get_version(), &state)
+                        .execute_batch(batch.requests, batch.cursors)
+                        .await
                 }
             };
             if result.is_ok()
@@ -150,7 +155,8 @@ impl Execution<'_> {
 
     async fn read_recent_version(&self, version: Arc<LoadedVersion>) -> Result<BatchOutcome> {
         let state = self.create_state();
-        let read = pin!(self.create_reader(&version, &state).execute_batch(self.batch.requests));
+        let read =
+            pin!(self.create_reader(&version, &state).execute_batch(self.batch.requests, self.batch.cursors));
         let outcome = drive_abandoned_rounds(read, |context| state.poll_abandoned_rounds(context)).await?;
         self.record_searches(&version, &state);
         Ok(outcome)
@@ -161,7 +167,7 @@ impl Execution<'_> {
         known: Option<Arc<LoadedVersion>>,
         state: &BatchState,
     ) -> Result<BatchOutcome> {
-        let Self { service, batch: ReadBatch { requests, .. }, .. } = self;
+        let Self { service, batch: ReadBatch { requests, cursors, .. }, .. } = self;
         let (confirmed, outcome) = match &known {
             Some(known) => {
                 let reader = self.create_reader(known, state);
@@ -170,7 +176,7 @@ impl Execution<'_> {
                     reader.wait_for_traversals(requests, &confirmed).await;
                     Ok(confirmed)
                 });
-                speculate_read(confirmation, known, pin!(reader.execute_batch(requests))).await?
+                speculate_read(confirmation, known, pin!(reader.execute_batch(requests, cursors))).await?
             }
             None => (self.confirm_version().await?, None),
         };
@@ -183,7 +189,7 @@ impl Execution<'_> {
                     .environment
                     .count_event_if(has_search && known.is_some(), "search that began on other content");
                 drop(known);
-                self.create_reader(&confirmed, state).execute_batch(requests).await?
+                self.create_reader(&confirmed, state).execute_batch(requests, cursors).await?
             }
         };
         self.record_searches(&confirmed, state);

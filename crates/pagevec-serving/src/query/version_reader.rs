@@ -14,6 +14,7 @@ use super::quota::ReadQuota;
 use super::service::{QueryService, collect_statistics};
 use super::shared_round::{RoundTicket, Savings};
 use crate::artifacts::Artifacts;
+use crate::cursor::Cursor;
 use crate::namespace::Namespace;
 use crate::request::{BatchOutcome, ReadRequest};
 use crate::versions::LoadedVersion;
@@ -71,14 +72,19 @@ pub(super) struct VersionReader<'a> {
 }
 
 impl VersionReader<'_> {
-    pub async fn execute_batch(self, requests: &[ReadRequest]) -> Result<BatchOutcome> {
+    pub async fn execute_batch(
+        self,
+        requests: &[ReadRequest],
+        cursors: &[Option<Cursor>],
+    ) -> Result<BatchOutcome> {
         let Self { version, state, .. } = self;
         let ticket = state
             .shares_rounds
             .then(|| RoundTicket::open_round(state.artifacts.clone(), state.savings.clone()));
         let mut executions = Vec::new();
         for (index, request) in requests.iter().enumerate() {
-            executions.push(self.execute_request(index, request, ticket.clone()));
+            let cursor = cursors.get(index).and_then(Option::as_ref);
+            executions.push(self.execute_request(index, request, cursor, ticket.clone())?);
         }
         drop(ticket);
         let outputs = try_join_all(executions).await?;
@@ -88,7 +94,8 @@ impl VersionReader<'_> {
         let (read_count, read_bytes) = state.count_search_reads();
         statistics.store_reads += read_count;
         statistics.store_read_bytes += read_bytes;
-        let results = outputs.into_iter().map(|output| output.result).collect();
-        Ok(BatchOutcome { version: version.head.version, results, statistics })
+        let (results, continuations) =
+            outputs.into_iter().map(|output| (output.result, output.continuation)).unzip();
+        Ok(BatchOutcome { version: version.head.version, results, continuations, statistics })
     }
 }

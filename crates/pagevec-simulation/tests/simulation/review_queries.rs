@@ -1,6 +1,7 @@
 //! Orders, group counts, group limits, distance limits and shared reads, on rows of every type that span many
 //! segments, key pages, the log and its patches.
 
+mod cursors;
 mod keyword_ranking;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -57,6 +57,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         "keyed attempt after a later version",
         "keyless attempt after a later version",
         "keyless first attempt after its retry",
+        "later page",
         "namespace deletion",
         "partial recall check",
         "patch by filter",

@@ -2,6 +2,7 @@
 
 mod consistency;
 mod copy;
+mod cursor;
 mod fusion;
 mod grouping;
 mod json;

@@ -6,13 +6,14 @@ use std::time::Duration;
 use pagevec_index::{
     Filter, ID_FIELD, Metric, Ranking, Schema, SearchRequest, Strategy, VECTOR_FIELD, parse_metric,
 };
-use pagevec_node::{GroupCountRequest, GroupLimit, LookupRequest, ReadRequest, TextSearchRequest};
+use pagevec_node::{Cursor, GroupCountRequest, GroupLimit, LookupRequest, ReadRequest, TextSearchRequest};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::Value as Json;
 use serde_json::value::RawValue;
 
 use super::consistency::{Consistency, parse_max_staleness};
+use super::cursor::QueryHash;
 use super::fusion::RankFusion;
 use super::grouping::{Labels, parse_aggregation, parse_group_limit};
 use super::rank_by::{MAX_KEY_COUNT, RankBy};
@@ -32,6 +33,7 @@ struct QueryBody {
     top_k: Option<i64>,
     limit: Option<ExactJson>,
     offset: Option<u32>,
+    cursor: Option<String>,
     filters: Option<ExactJson>,
     include_attributes: Option<ExactJson>,
     exclude_attributes: Option<BTreeSet<String>>,
@@ -110,6 +112,7 @@ impl Projection {
 pub struct ResultFormat {
     pub projection: Projection,
     pub labels: Labels,
+    pub(super) query_hash: QueryHash,
 }
 
 /// The reads of a request, and the options that shape its response.
@@ -121,6 +124,8 @@ pub struct ParsedQuery {
     pub max_staleness: Option<Duration>,
     pub requests: Vec<ReadRequest>,
     /// One per request.
+    pub cursors: Vec<Option<Cursor>>,
+    /// One per request.
     pub formats: Vec<ResultFormat>,
     /// Whether the response has a list of results.
     pub is_multi_query: bool,
@@ -130,8 +135,8 @@ pub struct ParsedQuery {
     pub expected_metrics: Vec<Metric>,
 }
 
-/// Parses a query or a multi-query. Checks that need the namespace's schema are left to the node.
-pub fn parse_query(bytes: &[u8]) -> Result<ParsedQuery, ApiError> {
+/// Parses a query or a multi-query to `namespace`. Checks that need its schema are left to the node.
+pub fn parse_query(namespace: &str, bytes: &[u8]) -> Result<ParsedQuery, ApiError> {
     let mut body: QueryBody = parse_json(bytes)?;
     let mut query = ParsedQuery {
         snapshot_name: body.snapshot.take(),
@@ -140,13 +145,16 @@ pub fn parse_query(bytes: &[u8]) -> Result<ParsedQuery, ApiError> {
         ..ParsedQuery::default()
     };
     if !query.is_multi_query {
-        return query.add_request(body).map(|()| query);
+        return query.add_request(namespace, body).map(|()| query);
     }
     let MultiQueryBody { queries, vector_encoding, rerank_by, limit, offset, .. } = parse_json(bytes)?;
     check_row_count("the length of queries", queries.len() as i64, MAX_QUERY_COUNT)?;
     for (index, json) in queries.iter().enumerate() {
         let add_request = |body: QueryBody| {
-            query.add_request(QueryBody { vector_encoding: body.vector_encoding.or(vector_encoding), ..body })
+            query.add_request(
+                namespace,
+                QueryBody { vector_encoding: body.vector_encoding.or(vector_encoding), ..body },
+            )
         };
         parse_json(json.get().as_bytes()).and_then(add_request).map_err(|mut error| {
             error.message = format!("queries[{index}]: {}", error.message);
@@ -173,6 +181,8 @@ impl ParsedQuery {
         let mut encodings = self.formats.iter().map(|format| format.projection.vector_encoding);
         let message = if group_limit.is_some() {
             "rerank_by excludes limit.per; set it in the queries"
+        } else if self.cursors.iter().any(Option::is_some) {
+            "rerank_by excludes cursor; use offset beside queries"
         } else if self.requests.iter().any(is_aggregation) {
             "rerank_by excludes aggregate_by"
         } else if encodings.any(|encoding| encoding != self.formats[0].projection.vector_encoding) {
@@ -184,7 +194,7 @@ impl ParsedQuery {
         Err(ApiError::invalid(message))
     }
 
-    fn add_request(&mut self, mut body: QueryBody) -> Result<(), ApiError> {
+    fn add_request(&mut self, namespace: &str, mut body: QueryBody) -> Result<(), ApiError> {
         let group_by = match body.group_by.take() {
             None => Vec::new(),
             Some(ExactJson(Json::Array(keys))) => keys,
@@ -199,7 +209,7 @@ impl ParsedQuery {
         let (filter, mut labels) = (parse_filter(body.filters)?, Labels::default());
         let (include_vector, include_attributes) =
             (projection.includes_field(VECTOR_FIELD), projection.includes_any_attribute());
-        self.requests.push(match (body.aggregate_by, body.rank_by) {
+        let request = match (body.aggregate_by, body.rank_by) {
             (Some(_), _) if group_limit.is_some() => {
                 return Err(ApiError::invalid("aggregate_by excludes limit.per"));
             }
@@ -262,8 +272,11 @@ impl ParsedQuery {
                     include_attributes,
                 })
             }
-        });
-        self.formats.push(ResultFormat { projection, labels });
+        };
+        let query_hash = QueryHash::new(namespace, self.snapshot_name.as_deref(), &request);
+        self.requests.push(request);
+        self.cursors.push(body.cursor.map(|text| query_hash.parse_cursor(&text)).transpose()?);
+        self.formats.push(ResultFormat { projection, labels, query_hash });
         self.expected_metrics.extend(body.distance_metric.as_deref().map(parse_metric).transpose()?);
         Ok(())
     }
@@ -291,6 +304,10 @@ fn check_combination(body: &QueryBody, has_groups: bool) -> Result<(), ApiError>
         "aggregate_by excludes rank_by, offset, include_attributes and exclude_attributes, and without group_by also \
          top_k and limit"
             .to_owned()
+    } else if body.cursor.is_some()
+        && (body.aggregate_by.is_some() || body.offset.is_some_and(|offset| offset > 0))
+    {
+        "cursor excludes offset and aggregate_by".to_owned()
     } else if has_groups && body.aggregate_by.is_none() {
         "group_by needs aggregate_by".to_owned()
     } else if !is_approximate && (body.strategy.is_some() || body.recall_target.is_some()) {

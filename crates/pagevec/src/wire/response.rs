@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::stages::StageMilliseconds;
 use pagevec_index::{Attributes, Hit, ID_FIELD, RowId, VECTOR_FIELD, Value};
-use pagevec_node::{FoundRow, GroupCount, QueryStatistics, ReadResult, get_stage_durations};
+use pagevec_node::{Continuation, FoundRow, GroupCount, QueryStatistics, ReadResult, get_stage_durations};
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
 
@@ -122,20 +122,27 @@ impl Serialize for WireGroups {
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum QueryResult {
-    Rows(WireRows),
     Aggregations(BTreeMap<String, u64>),
     AggregationGroups(WireGroups),
     Results(Vec<QueryResult>),
+    #[serde(untagged)]
+    Rows {
+        rows: WireRows,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        next_cursor: Option<String>,
+    },
 }
 
 impl QueryResult {
     pub fn new(
         result: ReadResult,
-        ResultFormat { projection, labels }: ResultFormat,
+        continuation: Option<Continuation>,
+        ResultFormat { projection, labels, query_hash }: ResultFormat,
     ) -> Result<Self, ApiError> {
+        let next_cursor = continuation.map(|continuation| query_hash.format_cursor(continuation));
         Ok(match result {
-            ReadResult::Hits(hits) => Self::Rows(WireRows::new(hits, projection)),
-            ReadResult::Rows(rows) => Self::Rows(WireRows::new(rows, projection)),
+            ReadResult::Hits(hits) => Self::Rows { rows: WireRows::new(hits, projection), next_cursor },
+            ReadResult::Rows(rows) => Self::Rows { rows: WireRows::new(rows, projection), next_cursor },
             ReadResult::Count(count) => {
                 Self::Aggregations(labels.count_labels.into_iter().map(|label| (label, count)).collect())
             }
@@ -153,7 +160,7 @@ impl QueryResult {
     pub fn fuse_results(results: Vec<Self>, fusion: &RankFusion) -> Self {
         let mut vector_encoding = VectorEncoding::default();
         let project_rows = |result| {
-            let Self::Rows(WireRows { mut rows, projection }) = result else {
+            let Self::Rows { rows: WireRows { mut rows, projection }, .. } = result else {
                 unreachable!("rerank_by excludes aggregate_by")
             };
             rows.iter_mut().for_each(|row| row.attributes.retain(|name| projection.includes_field(name)));
@@ -161,13 +168,13 @@ impl QueryResult {
             rows
         };
         let rows = fusion.fuse_lists(results.into_iter().map(project_rows));
-        Self::Rows(WireRows::new(rows, Projection::include_all(vector_encoding)))
+        Self::Rows { rows: WireRows::new(rows, Projection::include_all(vector_encoding)), next_cursor: None }
     }
 
     /// Returns the size of the result, given that of each list of rows.
     pub fn sum_bytes(&self, measure_rows: fn(&WireRows) -> usize) -> usize {
         match self {
-            Self::Rows(rows) => measure_rows(rows),
+            Self::Rows { rows, .. } => measure_rows(rows),
             Self::Aggregations(counts) => counts.len() * size_of::<u64>(),
             Self::AggregationGroups(WireGroups { groups, labels }) => {
                 let values = groups.iter().flat_map(|group| &group.values).flatten();
@@ -259,10 +266,10 @@ impl QueryResponse {
     }
 }
 
-/// Appends the pieces of the one field that `result` serializes as.
+/// Appends the pieces of the fields that `result` serializes as.
 fn append_pieces(pieces: &mut Vec<PieceContent>, result: QueryResult, piece_bytes: usize) {
     match result {
-        QueryResult::Rows(all_rows) => {
+        QueryResult::Rows { rows: all_rows, next_cursor } => {
             let piece_count = all_rows.compute_logical_bytes().div_ceil(piece_bytes).max(1);
             let (piece_row_count, mut rows) =
                 (all_rows.rows.len().div_ceil(piece_count), all_rows.rows.into_iter());
@@ -274,6 +281,8 @@ fn append_pieces(pieces: &mut Vec<PieceContent>, result: QueryResult, piece_byte
                     rows.len() > 0,
                 ));
             }
+            pieces.push(PieceContent::Text("]"));
+            pieces.extend(next_cursor.map(PieceContent::NextCursor));
         }
         QueryResult::Results(results) => {
             for (index, result) in results.into_iter().enumerate() {
@@ -281,10 +290,10 @@ fn append_pieces(pieces: &mut Vec<PieceContent>, result: QueryResult, piece_byte
                 append_pieces(pieces, result, piece_bytes);
                 pieces.push(PieceContent::Text("}"));
             }
+            pieces.push(PieceContent::Text("]"));
         }
-        other => return pieces.push(PieceContent::Field(other)),
+        other => pieces.push(PieceContent::Field(other)),
     }
-    pieces.push(PieceContent::Text("]"));
 }
 
 /// A part of a [`QueryResponse`] that can be encoded alone. The pieces' texts concatenate to the response.
@@ -294,6 +303,7 @@ enum PieceContent {
     Text(&'static str),
     /// Elements of an array, and whether further ones follow.
     Rows(WireRows, bool),
+    NextCursor(String),
     Field(QueryResult),
     /// A response whose result has been replaced by an empty list.
     End(QueryResponse),
@@ -310,6 +320,10 @@ impl JsonPiece {
                     output.push(b',');
                 }
                 output.pop_if(|_| !is_continued);
+            }
+            PieceContent::NextCursor(text) => {
+                output.extend(br#","next_cursor":"#);
+                serde_json::to_writer(output, &text)?;
             }
             PieceContent::Field(result) => {
                 let object = serde_json::to_vec(&result)?;

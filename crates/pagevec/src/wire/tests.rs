@@ -11,13 +11,15 @@ fn parse_write_json(body: &Json) -> Result<ParsedWrite, ApiError> {
 }
 
 fn parse_query_json(body: &Json) -> Result<ParsedQuery, ApiError> {
-    parse_query(body.to_string().as_bytes())
+    parse_query("documents", body.to_string().as_bytes())
 }
 
 /// Applies every parser and the schema check. None may panic or report a server error.
 fn check_parsers(bytes: &[u8]) {
     let write_error = parse_write(bytes).map(|mut write| drop(write.request.conform(None))).err();
-    for error in [write_error, parse_query(bytes).err(), parse_recall(bytes).err()].into_iter().flatten() {
+    for error in
+        [write_error, parse_query("documents", bytes).err(), parse_recall(bytes).err()].into_iter().flatten()
+    {
         assert_ne!(error.code.get_name(), "internal", "{error}");
     }
 }
@@ -222,6 +224,8 @@ fn a_search_includes_its_offset_and_projection() {
 fn deep_nesting_is_an_error() {
     let nested = format!("{}{}", "[".repeat(100_000), "]".repeat(100_000));
     for field in ["filters", "rank_by", "include_attributes"] {
-        assert!(parse_query(format!(r#"{{"top_k": 1, "{field}": {nested}}}"#).as_bytes()).is_err());
+        assert!(
+            parse_query("documents", format!(r#"{{"top_k": 1, "{field}": {nested}}}"#).as_bytes()).is_err()
+        );
     }
 }

@@ -33,7 +33,9 @@ impl VersionReader<'_> {
             attributes: keys.iter().map(|key| key.attribute.clone()).collect(),
             output: AttributeOutput::GroupCounts { limit: *limit },
         };
-        let reply = AttributeScan::new(service, namespace, version, filter.clone(), &state.lookups)?
+        let mut filter = filter.clone();
+        filter.iter_mut().try_for_each(|filter| schema.conform_filter(filter))?;
+        let reply = AttributeScan::new(service, namespace, version, filter, &state.lookups)
             .select_entries(select)
             .await?;
         let groups = reply.groups.into_iter().map(|(keys, row_count)| GroupCount {

@@ -2,24 +2,27 @@
 
 use pagevec_error::Result;
 use pagevec_index::{
-    AttributeOutput, AttributeSelect, ID_FIELD, KeyedRow, RowOrder, SelectMatch, SelectMode,
+    AttributeOutput, AttributeSelect, Filter, ID_FIELD, KeyedRow, RowOrder, SelectMatch, SelectMode, ValueKey,
 };
 
-use super::ReadOutput;
+use super::{Page, ReadOutput};
+use crate::cursor::Continuation;
 use crate::namespace::Namespace;
 use crate::query::attribute_scan::AttributeScan;
 use crate::query::service::collect_statistics;
 use crate::query::version_reader::VersionReader;
 use crate::query::{QueryService, ReadSet, read_current_rows};
-use crate::request::{FoundRow, LookupOutcome, LookupRequest, ReadResult};
+use crate::request::{FoundRow, LookupOutcome, LookupRequest, ReadRequest, ReadResult};
 use crate::versions::LoadedVersion;
 
 impl VersionReader<'_> {
-    pub(super) async fn execute_lookup(self, request: &LookupRequest) -> Result<ReadOutput> {
+    pub(super) async fn execute_lookup(self, request: &LookupRequest, page: Page<'_>) -> Result<ReadOutput> {
         let Self { service, namespace, version, state } = self;
         let _guard = state.lookups.lock_stage().await;
-        let outcome = service.lookup_rows(namespace, version, request, &state.lookups).await?;
+        let (outcome, continuation) =
+            service.lookup_page(namespace, version, request, &page, &state.lookups).await?;
         Ok(ReadOutput {
+            continuation,
             read_rounds: outcome.statistics.read_rounds,
             ..ReadResult::Rows(outcome.rows).into()
         })
@@ -35,13 +38,33 @@ impl QueryService {
         request: &LookupRequest,
         reads: &ReadSet,
     ) -> Result<LookupOutcome> {
-        let mut matches = if request.sort_keys.is_empty() && request.group_limit.is_none() {
+        let page = Page::new(version, &ReadRequest::Lookup(request.clone()), None)?;
+        let (outcome, _) = self.lookup_page(namespace, version, request, &page, reads).await?;
+        Ok(outcome)
+    }
+
+    async fn lookup_page(
+        &self,
+        namespace: &Namespace,
+        version: &LoadedVersion,
+        request: &LookupRequest,
+        page: &Page<'_>,
+        reads: &ReadSet,
+    ) -> Result<(LookupOutcome, Option<Continuation>)> {
+        let mut filter = request.filter.clone();
+        filter.iter_mut().try_for_each(|filter| version.get_schema().conform_filter(filter))?;
+        let filter = page.restrict_filter(filter);
+        let mut rows = if request.sort_keys.is_empty() && request.group_limit.is_none() {
             let mode = SelectMode::FirstById { limit: request.limit, descending: request.descending };
-            self.select_rows(namespace, version, request.filter.clone(), mode).await?.matches
+            let matches = self.select_conformed_rows(namespace, version, filter, mode).await?.matches;
+            matches.into_iter().map(|found| (Vec::new(), found)).collect()
         } else {
-            self.select_ordered_rows(namespace, version, request, reads).await?
+            self.select_ordered_rows(namespace, version, request, filter, page, reads).await?
         };
-        matches.drain(..request.offset.min(matches.len()));
+        rows.drain(..request.offset.min(rows.len()));
+        let keyed_ids = rows.iter().map(|(keys, found)| (&found.id, &keys[..]));
+        let continuation = page.continue_lookup(keyed_ids, request.sort_keys.len());
+        let matches = Vec::from_iter(rows.into_iter().map(|(_, found)| found));
         let needs_records = (request.include_vector || request.include_attributes) && !matches.is_empty();
         let rows = if needs_records {
             let mut batch = read_current_rows(&self.segment_client, version, reads, &matches).await?;
@@ -61,17 +84,19 @@ impl QueryService {
                 .collect()
         };
         let statistics = collect_statistics(version, reads, needs_records.into(), 0);
-        Ok(LookupOutcome { version: version.head.version, rows, statistics })
+        Ok((LookupOutcome { version: version.head.version, rows, statistics }, continuation))
     }
 
-    /// Returns the rows of a `request` that has sort keys or a group limit.
+    /// Returns the rows of a `request` that has sort keys or a group limit, each with those values.
     async fn select_ordered_rows(
         &self,
         namespace: &Namespace,
         version: &LoadedVersion,
         request: &LookupRequest,
+        filter: Option<Filter>,
+        page: &Page<'_>,
         reads: &ReadSet,
-    ) -> Result<Vec<SelectMatch>> {
+    ) -> Result<Vec<(Vec<ValueKey>, SelectMatch)>> {
         let (schema, mut attributes) = (version.get_schema(), Vec::new());
         for key in &request.sort_keys {
             schema.get_column_type("rank_by", &key.attribute, false)?;
@@ -86,22 +111,21 @@ impl QueryService {
             output: AttributeOutput::FirstRows(RowOrder {
                 is_descending: request.sort_keys.iter().map(|key| key.is_descending).collect(),
                 is_id_descending,
-                limit: request.limit,
+                limit: request.limit + page.count_max_surplus_rows(),
                 max_group_row_count: request.group_limit.as_ref().map(|limit| limit.max_row_count),
             }),
         };
-        let mut scan = AttributeScan::new(self, namespace, version, request.filter.clone(), reads)?;
+        let mut scan = AttributeScan::new(self, namespace, version, filter, reads);
         if schema.id_type == pagevec_index::IdType::Text && !request.sort_keys.is_empty() {
             // This narrows the filter. Otherwise every segment would load the pages of its own first ids.
             scan.select_entries(create_select(None)).await?;
         }
-        let create_match = |KeyedRow { id, position, record, .. }| SelectMatch {
-            id: id.unwrap_or_else(|| panic!("an order that includes {ID_FIELD} returns it")),
-            run_id: record.artifact_id,
-            position,
-            record,
+        let create_match = |KeyedRow { keys, id, position, record }| {
+            let id = id.unwrap_or_else(|| panic!("an order that includes {ID_FIELD} returns it"));
+            (keys, SelectMatch { id, run_id: record.artifact_id, position, record })
         };
-        let reply = scan.select_entries(create_select(Some(request.descending))).await?;
-        Ok(reply.rows.into_iter().map(create_match).collect())
+        let mut rows = scan.select_entries(create_select(Some(request.descending))).await?.rows;
+        page.retain_admitted_rows(&mut rows, |row| &row.keys[request.sort_keys.len()..]);
+        Ok(rows.into_iter().take(request.limit).map(create_match).collect())
     }
 }

@@ -9,7 +9,7 @@ use pagevec_error::Result;
 use pagevec_index::{ScanFilter, Search, SearchOutput, SearchRequest};
 use tokio::sync::Mutex;
 
-use super::ReadOutput;
+use super::{Page, ReadOutput};
 use crate::query::shared_round::RoundTicket;
 use crate::query::version_reader::VersionReader;
 use crate::query::{Backend, QueryService, ReadSet};
@@ -32,12 +32,12 @@ impl SearchState {
 }
 
 impl VersionReader<'_> {
-    /// Omits the first `offset` of the `request.top_k` rows. Pages of one version are disjoint.
+    /// Omits the first `page.offset` of the `request.top_k` rows. Pages of one version are disjoint.
     pub(super) async fn execute_search(
         self,
         request_index: usize,
         request: &SearchRequest,
-        offset: usize,
+        page: Page<'_>,
         ticket: Option<RoundTicket>,
     ) -> Result<ReadOutput> {
         let Self { service, version, .. } = self;
@@ -48,8 +48,12 @@ impl VersionReader<'_> {
         let (search, _) = match retained.take().filter(|(_, known)| has_same_search(known, version, request))
         {
             Some(earlier) => retained.insert(earlier),
-            None => retained
-                .insert((service.create_search(version, request.clone(), offset).await?, version.clone())),
+            None => {
+                let mut request = conform_search(version, request.clone())?;
+                request.filter = page.restrict_filter(request.filter);
+                let search = service.create_conformed_search(version, request, page.offset).await?;
+                retained.insert((search, version.clone()))
+            }
         };
         let mut backend = service.create_backend(version, search, &state.reads);
         search.traverse_runs(&version.log, &backend).await?;
@@ -59,7 +63,8 @@ impl VersionReader<'_> {
         if self.state.shares_rounds && backend.has_large_candidate_set() {
             *retained = None;
         }
-        Ok(output.into())
+        let continuation = page.continue_search(output.hits.iter().map(|hit| (&hit.id, &[][..])));
+        Ok(ReadOutput { continuation, ..output.into() })
     }
 
     /// Waits for the running traversals that the searches among `requests` can reuse on `confirmed`. A traversal holds
@@ -120,15 +125,6 @@ pub(super) async fn run_search(
 }
 
 impl QueryService {
-    async fn create_search(
-        &self,
-        version: &LoadedVersion,
-        request: SearchRequest,
-        offset: usize,
-    ) -> Result<Search> {
-        self.create_conformed_search(version, conform_search(version, request)?, offset).await
-    }
-
     /// The filter of `request` must be derived from a conformed one, and may exceed the size limits.
     pub(super) async fn create_conformed_search(
         &self,
@@ -157,7 +153,7 @@ impl QueryService {
         request: SearchRequest,
         reads: &ReadSet,
     ) -> Result<SearchOutput> {
-        let mut search = self.create_search(version, request, 0).await?;
+        let mut search = self.create_conformed_search(version, conform_search(version, request)?, 0).await?;
         let backend = self.create_backend(version, &search, reads);
         run_search(&mut search, version, &backend).await
     }

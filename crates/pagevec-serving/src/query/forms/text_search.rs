@@ -10,11 +10,10 @@ use pagevec_error::Result;
 use pagevec_index::{
     BestRows, Bm25Weights, Filter, Hit, Operator, RankedRow, Ranking, RankingOutput, RankingReply,
     RankingSelect, RowLocation, Schema, SelectMatch, SelectMode, SelectQuery, SelectReply, Value, ValueKey,
-    retain_first_of_groups,
 };
 
-use super::ReadOutput;
 use super::groups::Group;
+use super::{Page, ReadOutput};
 use crate::query::read_current_rows;
 use crate::query::scan_stages::{ScanStage, ScanStages};
 use crate::query::version_reader::VersionReader;
@@ -26,7 +25,11 @@ const PASS_GROWTH: usize = 4;
 const MAX_PASS_ROW_COUNT: usize = 20_000;
 
 impl VersionReader<'_> {
-    pub(super) async fn execute_text_search(self, request: &TextSearchRequest) -> Result<ReadOutput> {
+    pub(super) async fn execute_text_search(
+        self,
+        request: &TextSearchRequest,
+        page: Page<'_>,
+    ) -> Result<ReadOutput> {
         let Self { service, version, state, .. } = self;
         let schema = version.get_schema();
         let mut ranking = request.ranking.clone();
@@ -40,13 +43,18 @@ impl VersionReader<'_> {
         let statistics_filter = filter.as_ref().and_then(|filter| select_partition_keys(schema, filter));
         let mut search = TextSearch::new(self, ranking, version.select_runs(statistics_filter.as_ref()));
         search.compute_weights(statistics_filter).await?;
+        let filter = page.restrict_filter(filter);
         let rows = match &request.group_limit {
-            Some(group_limit) => search.find_admitted_rows(filter, request.top_k, group_limit).await?,
-            None => search.find_best_rows(filter, request.top_k).await?,
+            Some(group_limit) => search.find_admitted_rows(filter, request.top_k, group_limit, &page).await?,
+            None => {
+                let rows = search.find_best_rows(filter, request.top_k).await?;
+                rows.into_iter().map(|row| (Group::new(), row)).collect()
+            }
         };
+        let (groups, rows): (Vec<_>, Vec<_>) = rows.into_iter().skip(request.offset).unzip();
         let mut hits = Vec::new();
         let mut matches = Vec::new();
-        for RankedRow { score, id, position, record, .. } in rows.into_iter().skip(request.offset) {
+        for RankedRow { score, id, position, record, .. } in rows {
             let id = id.expect("the last pass loads the ids");
             hits.push(Hit { id: id.clone(), distance: score, vector: None, attributes: None });
             matches.push(SelectMatch { id, run_id: record.artifact_id, position, record });
@@ -61,7 +69,9 @@ impl VersionReader<'_> {
                 hit.attributes = request.include_attributes.then_some(attributes);
             }
         }
-        Ok(ReadOutput { read_rounds: needs_records.into(), ..ReadResult::Hits(hits).into() })
+        let continuation =
+            page.continue_search(hits.iter().zip(&groups).map(|(hit, group)| (&hit.id, &group[..])));
+        Ok(ReadOutput { continuation, read_rounds: needs_records.into(), ..ReadResult::Hits(hits).into() })
     }
 }
 
@@ -223,7 +233,8 @@ impl<'a> TextSearch<'a> {
         filter: Option<Filter>,
         limit: usize,
         group_limit: &GroupLimit,
-    ) -> Result<Vec<RankedRow>> {
+        page: &Page<'_>,
+    ) -> Result<Vec<(Group, RankedRow)>> {
         let types = group_limit.get_types(self.reader.version.get_schema())?;
         let mut full_groups = BTreeSet::new();
         let mut admitted = Vec::new();
@@ -239,17 +250,17 @@ impl<'a> TextSearch<'a> {
             let groups = self.fetch_groups(group_limit, &rows).await?;
             admitted.extend(groups.into_iter().zip(rows));
             admitted.sort_by(|(_, left), (_, right)| left.compare_rank(right));
-            retain_first_of_groups(&mut admitted, group_limit.max_row_count, |(group, _)| group);
+            page.retain_admitted_rows(&mut admitted, |(group, _)| group);
             if admitted.len() >= limit || !has_further_rows {
-                return Ok(admitted.into_iter().take(limit).map(|(_, row)| row).collect());
+                admitted.truncate(limit);
+                return Ok(admitted);
             }
             admitted.sort_by(|(left, _), (right, _)| left.cmp(right));
             let groups = admitted.chunk_by(|(left, _), (right, _)| left == right);
-            full_groups.extend(
-                groups.filter_map(|rows| {
-                    rows.get(group_limit.max_row_count - 1).map(|(group, _)| group.clone())
-                }),
-            );
+            full_groups.extend(groups.filter_map(|rows| {
+                let (group, _) = &rows[0];
+                (rows.len() == page.get_group_capacity(group)).then(|| group.clone())
+            }));
             admitted.retain(|(group, _)| full_groups.contains(group));
         }
     }

@@ -8,7 +8,7 @@ use axum::response::Response;
 use pagevec_index::limits::MAX_DIMENSION;
 use pagevec_index::{Filter, format_metric, round_top_k};
 use pagevec_node::{
-    BatchOutcome, MemoryReservation, OpenSnapshot, QueryPermit, ReadBatch, ReadRequest, ReadVersion,
+    BatchOutcome, Cursor, MemoryReservation, OpenSnapshot, QueryPermit, ReadBatch, ReadRequest, ReadVersion,
     RecallSample, Scope,
 };
 use serde::Serialize;
@@ -36,7 +36,8 @@ pub async fn query_namespace(
     // Taken after the body has arrived, so that a stalled client holds no permit.
     let permit = state.node.admit_query(&scope)?;
     let answer = pin!(async {
-        let (query, body_reservation) = body.parse(parse_query).await?;
+        let namespace = scope.get_namespace().to_owned();
+        let (query, body_reservation) = body.parse(move |bytes| parse_query(&namespace, bytes)).await?;
         answer_query(&state, &scope, query, permit, body_reservation, start_time).await
     });
     let (response, reservation) = state.node.run_with_query_deadline(answer).await?;
@@ -71,7 +72,8 @@ async fn answer_query(
     }
     let filters = query.requests.iter().filter_map(ReadRequest::get_filter);
     let filter_bytes: usize = filters.map(Filter::get_memory_bytes).sum();
-    body_reservation.wait_for_growth(FILTER_COPY_COUNT * filter_bytes).await?;
+    let cursor_bytes: usize = query.cursors.iter().flatten().map(Cursor::get_memory_bytes).sum();
+    body_reservation.wait_for_growth(FILTER_COPY_COUNT * (filter_bytes + cursor_bytes)).await?;
     let resources = QueryResources::new(permit, body_reservation)
         .reserve_rows(state, scope, row_count, dimension)
         .await?;
@@ -94,8 +96,8 @@ async fn answer_query(
         (None, Some(max_staleness)) => ReadVersion::Recent { max_staleness },
         (None, None) => ReadVersion::Current,
     };
-    let batch = ReadBatch { requests: &query.requests, version };
-    let (BatchOutcome { version, results, statistics }, quota) =
+    let batch = ReadBatch { requests: &query.requests, cursors: &query.cursors, version };
+    let (BatchOutcome { version, results, continuations, statistics }, quota) =
         resources.execute_batch(state, scope, batch).await?;
     // The node now holds the schema of the version that was read, or of a later one.
     let head = state.node.get_cached_head(scope)?;
@@ -109,8 +111,9 @@ async fn answer_query(
         }
         query.formats.iter().try_for_each(|format| format.projection.check_names(schema))?;
     }
+    let results = results.into_iter().zip(continuations).zip(query.formats);
     let results =
-        results.into_iter().zip(query.formats).map(|(result, format)| QueryResult::new(result, format));
+        results.map(|((result, continuation), format)| QueryResult::new(result, continuation, format));
     let mut results = results.collect::<Result<Vec<_>, _>>()?;
     if let Some(fusion) = &query.fusion {
         results = vec![QueryResult::fuse_results(results, fusion)];

@@ -11,15 +11,13 @@ use std::sync::Arc;
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_error::Result;
-use pagevec_index::{
-    Filter, Hit, ScalarType, Search, SearchOutput, SearchRequest, Strategy, ValueKey, retain_first_of_groups,
-};
+use pagevec_index::{Filter, Hit, ScalarType, Search, SearchOutput, SearchRequest, Strategy, ValueKey};
 use rustc_hash::FxHashSet;
 
 use self::plan::Planner;
-use super::ReadOutput;
 use super::groups::Group;
 use super::search::{conform_search, run_search};
+use super::{Page, ReadOutput};
 use crate::query::shared_round::RoundTicket;
 use crate::query::version_reader::VersionReader;
 use crate::request::GroupLimit;
@@ -45,6 +43,7 @@ struct GroupSearch<'a> {
     request_index: usize,
     /// Conforms to the schema.
     request: SearchRequest,
+    page: Page<'a>,
     limit: &'a GroupLimit,
     group_types: Vec<ScalarType>,
 }
@@ -59,16 +58,16 @@ fn compare_hits(left: &Hit, right: &Hit) -> std::cmp::Ordering {
     left.distance.total_cmp(&right.distance).then_with(|| left.id.cmp(&right.id))
 }
 
-/// Appends the first `step_hits` that `answer` lacks and whose groups have fewer than `max_row_count` rows in it, until it
+/// Appends the first `step_hits` that `answer` lacks and whose groups have capacity left in it, until it
 /// has as many rows as the step. A wider step can find a nearer row of a full group, but then has one row less of that
 /// group in common with `answer`, so enough hits remain.
-fn extend_answer(answer: &mut Vec<GroupedHit>, mut step_hits: Vec<GroupedHit>, max_row_count: usize) {
+fn extend_answer(answer: &mut Vec<GroupedHit>, mut step_hits: Vec<GroupedHit>, page: &Page) {
     let row_count = step_hits.len();
     if row_count > answer.len() {
         let ids = FxHashSet::from_iter(answer.iter().map(|(_, hit)| &hit.id));
         step_hits.retain(|(_, hit)| !ids.contains(&hit.id));
         answer.append(&mut step_hits);
-        retain_first_of_groups(answer, max_row_count, |(group, _)| group);
+        page.retain_admitted_rows(answer, |(group, _)| group);
         answer.truncate(row_count);
     }
 }
@@ -78,23 +77,24 @@ impl VersionReader<'_> {
         self,
         request_index: usize,
         request: &SearchRequest,
-        offset: usize,
+        page: Page<'_>,
         limit: &GroupLimit,
         ticket: Option<RoundTicket>,
     ) -> Result<ReadOutput> {
-        let request = conform_search(self.version, request.clone())?;
+        let mut request = conform_search(self.version, request.clone())?;
+        request.filter = page.restrict_filter(request.filter);
         let group_types = limit.get_types(self.version.get_schema())?;
-        let search = GroupSearch { reader: self, request_index, request, limit, group_types };
-        Ok(search.find_page(offset, ticket).await?.into())
+        let search = GroupSearch { reader: self, request_index, request, page, limit, group_types };
+        search.find_page(ticket).await
     }
 }
 
 impl GroupSearch<'_> {
-    /// Returns the rows from position `offset` to `top_k`.
+    /// Returns the rows from position `page.offset` to `top_k`.
     ///
     /// As in an ordinary search, each step fills the positions up to its width and does not depend on later steps. So
     /// pages are disjoint. Exact answers agree without common steps.
-    async fn find_page(self, offset: usize, ticket: Option<RoundTicket>) -> Result<SearchOutput> {
+    async fn find_page(self, ticket: Option<RoundTicket>) -> Result<ReadOutput> {
         let SearchRequest { top_k, strategy, .. } = self.request;
         let widths =
             if strategy == Strategy::Exhaustive { vec![top_k.max(1)] } else { list_step_widths(top_k) };
@@ -109,7 +109,7 @@ impl GroupSearch<'_> {
             let search = PartialSearch {
                 groups: [group.clone()].into(),
                 is_outside: false,
-                top_k: self.limit.max_row_count,
+                top_k: self.page.get_group_capacity(group),
             };
             // The round would wait forever for a search that starts after it.
             let ticket = ticket.clone().filter(|_| group_searches.len() < MAX_CONCURRENT_GROUP_COUNT);
@@ -134,15 +134,16 @@ impl GroupSearch<'_> {
         let (mut output, mut answer) = (SearchOutput::default(), Vec::new());
         let group_works = group_outputs.into_values().map(|(_, work)| (Vec::new(), work));
         for (hits, work) in try_join_all(steps).await?.into_iter().chain(group_works) {
-            extend_answer(&mut answer, hits, self.limit.max_row_count);
+            extend_answer(&mut answer, hits, &self.page);
             output.read_rounds = output.read_rounds.max(work.read_rounds);
             output.scanned_code_count += work.scanned_code_count;
         }
         output.scanned_code_count += planner.scanned_code_count;
-        let page = answer.into_iter().take(top_k).skip(offset);
-        output.hits = page.map(|(_, hit)| Arc::unwrap_or_clone(hit)).collect();
+        let rows = Vec::from_iter(answer.into_iter().take(top_k).skip(self.page.offset));
+        let continuation = self.page.continue_search(rows.iter().map(|(group, hit)| (&hit.id, &group[..])));
+        output.hits = rows.into_iter().map(|(_, hit)| Arc::unwrap_or_clone(hit)).collect();
         output.hits.sort_by(compare_hits);
-        Ok(output)
+        Ok(ReadOutput { continuation, ..output.into() })
     }
 
     /// Returns the `width` nearest rows that the limit admits. `group_hits` are those of the groups that `remainder`
@@ -154,11 +155,10 @@ impl GroupSearch<'_> {
         mut remainder: PartialSearch,
         (mut hits, mut work): PartialOutput,
     ) -> Result<PartialOutput> {
-        let max_row_count = self.limit.max_row_count;
         loop {
             let mut nearest = Vec::from_iter(group_hits.iter().chain(&hits));
             nearest.sort_by(|left, right| compare_hits(&left.1, &right.1));
-            retain_first_of_groups(&mut nearest, max_row_count, |(group, _)| group);
+            self.page.retain_admitted_rows(&mut nearest, |(group, _)| group);
             nearest.truncate(width);
             // Every row that the remainder has not returned follows its last hit.
             let is_complete = hits.get(remainder.top_k - 1).is_none_or(|(_, last)| {
@@ -169,11 +169,13 @@ impl GroupSearch<'_> {
             }
             self.reader.service.environment.count_event_if(true, "repeated search for a group limit");
             hits.sort_by(|left, right| left.0.cmp(&right.0));
-            for rows in
-                hits.chunk_by(|left, right| left.0 == right.0).filter(|rows| rows.len() > max_row_count)
-            {
-                remainder.groups.insert(rows[0].0.clone());
-                group_hits.extend_from_slice(&rows[..max_row_count]);
+            for rows in hits.chunk_by(|left, right| left.0 == right.0) {
+                let (group, _) = &rows[0];
+                let capacity = self.page.get_group_capacity(group);
+                if rows.len() > capacity {
+                    remainder.groups.insert(group.clone());
+                    group_hits.extend_from_slice(&rows[..capacity]);
+                }
             }
             // Among at least `width` hits, either enough are admitted or a group overflows. So this loop ends.
             remainder.top_k = (2 * remainder.top_k).min(plan::MAX_ROW_COUNT).max(width);
@@ -238,7 +240,7 @@ mod tests {
             (2, [31, 42], [11, 21, 42, 53], [31, 42, 11, 53]),
         ] {
             let mut answer = create_hits(&first_step);
-            extend_answer(&mut answer, create_hits(&second_step), max_row_count);
+            extend_answer(&mut answer, create_hits(&second_step), &Page::with_group_limit(max_row_count));
             assert_eq!(answer, create_hits(&expected));
         }
     }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use pagevec_error::Result;
-use pagevec_index::{RowLocation, SearchRequest, Strategy, retain_first_of_groups};
+use pagevec_index::{RowLocation, SearchRequest, Strategy};
 use rustc_hash::FxHashMap;
 
 use super::{Group, GroupSearch, PartialSearch};
@@ -63,7 +63,7 @@ impl<'a> Planner<'a> {
     /// Returns the estimate of row number `row_count` among the known rows that the limit admits.
     fn find_cutoff(&self, row_count: usize) -> f32 {
         let mut rows = Vec::from_iter(&self.rows);
-        retain_first_of_groups(&mut rows, self.search.limit.max_row_count, |(_, group)| group);
+        self.search.page.retain_admitted_rows(&mut rows, |(_, group)| group);
         let large_distances = self.large_groups.values().flatten().copied();
         let mut distances = Vec::from_iter(rows.iter().map(|row| row.0).chain(large_distances));
         distances.sort_by(f32::total_cmp);
@@ -79,9 +79,10 @@ impl<'a> Planner<'a> {
         self.rows
             .iter()
             .for_each(|(distance, group)| distances_by_group.entry(group).or_default().push(*distance));
-        let max_row_count = self.search.limit.max_row_count;
         for (group, distances) in distances_by_group {
-            if distances.len() >= max_row_count + self.min_excess_row_count {
+            let max_row_count = self.search.page.get_group_capacity(group);
+            // A patch can have moved rows out of a group without capacity.
+            if max_row_count > 0 && distances.len() >= max_row_count + self.min_excess_row_count {
                 self.large_groups.entry(group.clone()).or_insert_with(|| distances[..max_row_count].to_vec());
             }
         }
