@@ -51,7 +51,7 @@ That is 187 core-hours of machine time per billion rows, against a goal of 100 a
 ## What was not measured
 
 - **The highest rate.** The run at 5,000 queries/s overlapped the lookup of all written ids, which was a mistake of the test. The store throttled the prefix of a run, the nodes lowered their limits
-  to one query, and 32% of the searches failed, most of them on that limit. So one hot prefix can refuse searches that do not read it.
+  to one query, and 32% of the searches failed, most of them on that limit. So one hot prefix could refuse searches that do not read it, until [this change](hot-prefixes.md).
 - **A cold start.** The machines were released after a minute of it, with no node ready. Two restarted nodes had not been ready after 75 s either.
 - The ids written during the zone's loss were checked only within that run.
 

@@ -80,6 +80,6 @@ A conditional PUT is never repeated here, because a second attempt can lose to t
 
 ## Block cache
 
-The cache is keyed by exact range, and a read plan's ranges depend on the query. So it helps repeated queries only, and is off by
-default. Its hit rate has not been measured. Checksums are verified above this layer, so a repeated attempt of
+The first cache was keyed by exact range, and a read plan's ranges depend on the query. So it helped repeated queries only.
+[hot-prefixes.md](hot-prefixes.md) has its successor. Checksums are verified above this layer, so a repeated attempt of
 `retry_on_corruption` bypasses and replaces cached entries.

@@ -11,6 +11,8 @@ pub struct QueryWaits {
     /// Whether it has needed an overloaded replica or a segment of lost nodes, for which many others wait too.
     pub is_sheddable: bool,
     pub longest_read_round: Option<Duration>,
+    /// Whether most prefixes of the store were timely during the longest read round.
+    pub has_timely_store: bool,
     read_round_count: usize,
     long_scan_count: usize,
     /// The result of [`Self::compute_latency`] at `updated_at`.
@@ -41,6 +43,7 @@ pub fn track_query<F: Future>(query: F) -> impl Future<Output = F::Output> {
     let waits = QueryWaits {
         is_sheddable: false,
         longest_read_round: None,
+        has_timely_store: false,
         read_round_count: 0,
         long_scan_count: 0,
         latency: Duration::ZERO,
@@ -66,15 +69,18 @@ fn record_wait(begin: fn(&mut QueryWaits), end: impl FnOnce(&mut QueryWaits)) ->
     Some(scopeguard::guard(waits, |waits| waits.lock().apply_change(end)))
 }
 
-/// Records a read round that lasts until the result is dropped.
+/// Records a read round that lasts until the result is dropped. `is_store_timely` gets its start.
 #[must_use]
-pub fn time_read_round() -> impl Sized {
+pub fn time_read_round(is_store_timely: impl FnOnce(Instant) -> bool) -> impl Sized {
     let start = Instant::now();
     record_wait(
         |waits| waits.read_round_count += 1,
         move |waits| {
             waits.read_round_count -= 1;
-            waits.longest_read_round = waits.longest_read_round.max(Some(start.elapsed()));
+            if Some(start.elapsed()) > waits.longest_read_round {
+                waits.longest_read_round = Some(start.elapsed());
+                waits.has_timely_store = is_store_timely(start);
+            }
         },
     )
 }

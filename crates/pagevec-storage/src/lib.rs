@@ -5,6 +5,7 @@
 //! and compute threads, so that a simulation can replace them.
 
 mod backend;
+mod block_cache;
 mod config;
 mod corruption;
 mod credential_cache;

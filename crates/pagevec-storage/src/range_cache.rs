@@ -1,19 +1,17 @@
-//! Avoids duplicate range reads: merges identical reads in flight, and optionally caches finished ones.
+//! Avoids duplicate range reads: merges identical reads in flight, and caches finished ones if that is configured, or
+//! if their prefix is throttled.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use quick_cache::sync::Cache;
-use rustc_hash::FxBuildHasher;
 
+use crate::block_cache::BlockCache;
 use crate::corruption::is_rereading;
 use crate::{Priority, SharedLoad, SingleFlight, StoreError};
 
-/// The expected length of a cached range, which sizes the cache's tables.
-const TYPICAL_BLOCK_BYTES: u64 = 64 << 10;
-/// The memory of a cache entry beyond its key and its bytes.
-const ENTRY_OVERHEAD_BYTES: usize = 128;
+/// The capacity for throttled prefixes if none is configured. A topic that overloads one prefix lies in few objects.
+const THROTTLED_CACHE_BYTES: u64 = 128 << 20;
 
 /// The priority is part of the key, so that a query never waits behind a background read.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -23,50 +21,53 @@ pub(crate) struct RangeRequest {
     pub priority: Priority,
 }
 
-#[derive(Clone)]
-struct BlockWeighter;
-
-impl quick_cache::Weighter<RangeRequest, Bytes> for BlockWeighter {
-    fn weight(&self, request: &RangeRequest, bytes: &Bytes) -> u64 {
-        (request.key.len() + bytes.len() + ENTRY_OVERHEAD_BYTES) as u64
-    }
-}
-
 pub(crate) struct RangeCache {
     in_flight: SingleFlight<RangeRequest, Result<Bytes, StoreError>>,
-    blocks: Option<Cache<RangeRequest, Bytes, BlockWeighter, FxBuildHasher>>,
+    /// The configured capacity. With 0, only the reads of throttled prefixes are cached.
+    block_cache_bytes: u64,
+    /// It is created by the first insertion.
+    blocks: OnceLock<BlockCache>,
 }
 
 impl RangeCache {
     pub fn new(block_cache_bytes: u64) -> Self {
-        let blocks = (block_cache_bytes > 0).then(|| {
-            let entry_count = block_cache_bytes.div_ceil(TYPICAL_BLOCK_BYTES) as usize;
-            Cache::with(entry_count, block_cache_bytes, BlockWeighter, FxBuildHasher, Default::default())
-        });
-        Self { in_flight: SingleFlight::default(), blocks }
+        Self { in_flight: SingleFlight::default(), block_cache_bytes, blocks: OnceLock::new() }
+    }
+
+    /// Returns whether a query would get `range` of `key` from the cache.
+    pub fn contains_range(&self, key: &str, range: &Range<u64>) -> bool {
+        self.blocks.get().is_some_and(|blocks| blocks.find_slices(&key.into(), range).is_some())
     }
 
     /// Returns the cached bytes, joins an identical read, or runs the future that `start_read` returns.
+    /// `is_throttled` tells whether the prefix of the key has a rate limit.
     pub async fn get_or_read<F>(
         &self,
         request: RangeRequest,
         start_read: impl FnOnce(RangeRequest) -> F,
+        is_throttled: impl FnOnce() -> bool,
     ) -> Result<Bytes, StoreError>
     where
         F: Future<Output = Result<Bytes, StoreError>> + Send + 'static,
     {
-        let Some(blocks) = self.blocks.as_ref().filter(|_| request.priority == Priority::Query) else {
+        if request.priority != Priority::Query {
             return self.merge_read(request, start_read).await;
-        };
-        if is_rereading() {
-            blocks.remove(&request);
-        } else if let Some(bytes) = blocks.get(&request) {
-            metrics::counter!("pagevec_store_block_cache_hits_total").increment(1);
-            return Ok(bytes);
+        }
+        let RangeRequest { key, range, .. } = &request;
+        if let Some(blocks) = self.blocks.get() {
+            if is_rereading() {
+                blocks.remove_range(key, range);
+            } else if let Some(slices) = blocks.find_slices(key, range) {
+                metrics::counter!("pagevec_store_block_cache_hits_total").increment(1);
+                return Ok(slices.concat().into());
+            }
         }
         let bytes = self.merge_read(request.clone(), start_read).await?;
-        // The response can be a slice of a larger receive buffer, which the cache must not retain.
-        blocks.insert(request, Bytes::copy_from_slice(&bytes));
+        if self.block_cache_bytes > 0 || is_throttled() {
+            let capacity_bytes =
+                if self.block_cache_bytes > 0 { self.block_cache_bytes } else { THROTTLED_CACHE_BYTES };
+            self.blocks.get_or_init(|| BlockCache::new(capacity_bytes)).insert_range(key, range, &bytes);
+        }
         Ok(bytes)
     }
 

@@ -10,6 +10,7 @@ use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, PutPayload};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::backend::{Backend, ListCursor};
 use crate::corruption::record_reread;
@@ -205,8 +206,9 @@ impl Store {
         let byte_count = (range.end - range.start).min(self.0.sizes.range_chunk_bytes);
         record_reread(self, key, byte_count);
         let request = RangeRequest { key: key.into(), range, priority };
-        let result =
-            self.0.range_cache.get_or_read(request, |request| self.clone().read_chunks(request)).await;
+        let start_read = |request| self.clone().read_chunks(request);
+        let is_throttled = || self.0.scheduler.is_prefix_throttled(key);
+        let result = self.0.range_cache.get_or_read(request, start_read, is_throttled).await;
         result.inspect_err(|error| self.record_failure(RequestKind::Get, key, byte_count, error))
     }
 
@@ -466,7 +468,7 @@ impl Store {
     }
 
     /// Call once per query, before any work. Refuses it during an outage, or if
-    /// [`Store::check_read_admission`] has recently refused most queries.
+    /// [`Store::check_read_admission`] has recently refused most queries, and most prefixes are impaired.
     pub fn check_admission(&self) -> Result<(), StoreError> {
         self.0.scheduler.check_admission()
     }
@@ -476,9 +478,20 @@ impl Store {
         self.0.scheduler.has_timed_out_reads()
     }
 
-    /// Call immediately before a query's first read round. Refuses the whole round if any of `keys` has a
-    /// throttled prefix with a full queue, so that no read is spent on a query that cannot finish.
-    pub fn check_read_admission(&self, keys: impl IntoIterator<Item: AsRef<str>>) -> Result<(), StoreError> {
-        self.0.scheduler.check_read_admission(keys)
+    /// Call immediately before a query's first read round. Refuses the whole round if any of its uncached `ranges`
+    /// has a throttled prefix with a full queue, so that no read is spent on a query that cannot finish.
+    pub fn check_read_admission(
+        &self,
+        ranges: impl IntoIterator<Item = (String, Range<u64>)>,
+    ) -> Result<(), StoreError> {
+        let uncached_ranges =
+            ranges.into_iter().filter(|(key, range)| !self.0.range_cache.contains_range(key, range));
+        self.0.scheduler.check_read_admission(uncached_ranges.map(|(key, _)| key))
+    }
+
+    /// Returns whether most prefixes have answered the reads of queries in time since `start`. A read that was slow
+    /// meanwhile has then waited for its own prefix, and not in a queue that all reads share.
+    pub fn are_most_prefixes_timely(&self, start: Instant) -> bool {
+        self.0.scheduler.are_most_prefixes_timely(start)
     }
 }

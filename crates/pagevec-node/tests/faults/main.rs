@@ -5,6 +5,7 @@ mod expensive_queries;
 mod fleet;
 mod forwarded_writes;
 mod full_logs;
+mod hot_prefix;
 mod large_filters;
 mod lost_nodes;
 mod outcomes;
@@ -13,7 +14,6 @@ mod query_forms;
 mod slow_link;
 mod store_link;
 #[path = "../placement/workload.rs"]
-#[expect(dead_code, reason = "the placement tests use further kinds of traffic")]
 mod workload;
 
 use std::ops::Range;

@@ -14,7 +14,7 @@ use object_store::{
     CopyOptions, GetOptions, GetRange, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
-use pagevec_storage::Environment;
+use pagevec_storage::{Environment, StoreError};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -46,6 +46,33 @@ impl SharedLink {
     }
 }
 
+/// The rate above which the range reads of one key prefix get 503.
+pub struct PrefixLimit {
+    prefix: String,
+    reads_per_second: f64,
+    next_slot: Instant,
+}
+
+impl PrefixLimit {
+    pub fn new(prefix: &str, reads_per_second: f64) -> Self {
+        Self { prefix: prefix.to_owned(), reads_per_second, next_slot: Instant::now() }
+    }
+
+    fn check_read(&mut self, location: &Path) -> Result<()> {
+        const BURST_DURATION: Duration = Duration::from_millis(100);
+        if !location.as_ref().starts_with(&self.prefix) {
+            return Ok(());
+        }
+        if self.next_slot > Instant::now() + BURST_DURATION {
+            let source = Box::new(StoreError::Throttled { message: "SlowDown".to_owned() });
+            return Err(object_store::Error::Generic { store: "simulated", source });
+        }
+        self.next_slot =
+            self.next_slot.max(Instant::now()) + Duration::from_secs_f64(self.reads_per_second.recip());
+        Ok(())
+    }
+}
+
 pub struct Bucket {
     objects: InMemory,
     random: Environment,
@@ -57,6 +84,9 @@ pub struct Bucket {
     pub shared_link: Mutex<SharedLink>,
     /// Range reads of keys that contain one of these strings never complete.
     pub stalled_key_patterns: Mutex<Vec<String>>,
+    pub prefix_limit: Mutex<Option<PrefixLimit>>,
+    /// The range reads of the query nodes, by the directory of the key.
+    pub read_counts: Mutex<BTreeMap<String, usize>>,
     pub segment_load_count: AtomicUsize,
     /// The query nodes that have read each range, until [`Self::identify_segments`].
     range_readers: Mutex<Option<RangeReaders>>,
@@ -73,6 +103,8 @@ impl Bucket {
             upload_time_per_byte: Mutex::default(),
             shared_link: Mutex::default(),
             stalled_key_patterns: Mutex::default(),
+            prefix_limit: Mutex::default(),
+            read_counts: Mutex::default(),
             segment_load_count: AtomicUsize::new(0),
             range_readers: Mutex::new(Some(BTreeMap::new())),
             segment_replicas: Mutex::default(),
@@ -151,6 +183,9 @@ impl ObjectStore for StoreLink {
         if self.node_index.is_some()
             && let Some(GetRange::Bounded(range)) = &options.range
         {
+            let directory = location.as_ref().rsplit_once('/').map_or("", |(directory, _)| directory);
+            *self.bucket.read_counts.lock().entry(directory.to_owned()).or_default() += 1;
+            self.bucket.prefix_limit.lock().as_mut().map_or(Ok(()), |limit| limit.check_read(location))?;
             if self
                 .bucket
                 .stalled_key_patterns

@@ -108,11 +108,14 @@ impl QueryPermit {
             let waits = get_query_waits();
             let latency = waits.compute_latency();
             let has_failed = result.is_err() && (latency >= SHEDDING_AGE || waits.is_sheddable);
+            if has_failed {
+                self.discount_request();
+            }
+            // Refusing other queries would not speed up a prefix that is slow or throttled by itself.
+            let has_slow_prefix =
+                waits.has_timely_store && waits.longest_read_round > Some(MAX_QUEUED_LATENCY);
             // Queries without reads would hide a queue of reads.
-            if has_failed || result.is_ok() && waits.longest_read_round.is_some() {
-                if has_failed {
-                    self.discount_request();
-                }
+            if !has_slow_prefix && (has_failed || result.is_ok() && waits.longest_read_round.is_some()) {
                 let mut state = self.admission.state.lock();
                 state.record_search(latency, waits.longest_read_round.unwrap_or_default(), has_failed);
             }

@@ -138,15 +138,17 @@ impl ReadSet {
         decode: impl FnOnce(&K, Bytes) -> Result<T> + Clone + Send + Sync + 'static,
     ) -> Result<Vec<T>> {
         if self.artifacts.priority == Priority::Query && self.count_reads().0 == 0 {
-            let object_keys = keys
-                .iter()
-                .map(get_extent)
-                .map(|extent| self.artifacts.format_key(extent.artifact_id, extent.part));
-            self.artifacts.store.check_read_admission(object_keys)?;
+            let ranges = keys.iter().map(get_extent).map(|extent| {
+                (self.artifacts.format_key(extent.artifact_id, extent.part), extent.offset..extent.get_end())
+            });
+            self.artifacts.store.check_read_admission(ranges)?;
         }
         let _stage = enter_stage(Stage::Read);
         // The reads hold the timer, because they outlast a query that is repeated on a newer version.
-        let round_timer = (!keys.is_empty()).then(|| Arc::new(time_read_round()));
+        let round_timer = (!keys.is_empty()).then(|| {
+            let store = self.artifacts.store.clone();
+            Arc::new(time_read_round(move |start| store.are_most_prefixes_timely(start)))
+        });
         let decode = move |key: &K, bytes| {
             drop(round_timer);
             decode(key, bytes)

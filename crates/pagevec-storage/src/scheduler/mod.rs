@@ -4,6 +4,7 @@
 
 mod admission;
 mod latency;
+mod prefix_health;
 mod rate_limit;
 mod request;
 mod telemetry;
@@ -14,11 +15,12 @@ use std::pin::pin;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::admission::Admission;
 use self::latency::TransferLatencyTracker;
+use self::prefix_health::PrefixHealthMap;
 use self::rate_limit::RateLimits;
 pub use self::request::Priority;
 pub(crate) use self::request::{Request, RequestKind};
@@ -30,6 +32,8 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// A read round is refused if the debt of one of its prefixes exceeds this.
 const MAX_ADMITTED_DEBT: Duration = Duration::from_millis(100);
+/// Such a refusal affects other queries only if most prefixes were impaired within this time.
+const PREFIX_HEALTH_PERIOD: Duration = Duration::from_secs(3);
 
 pub(crate) struct Scheduler {
     environment: Environment,
@@ -41,6 +45,7 @@ pub(crate) struct Scheduler {
 
 struct State {
     rate_limits: RateLimits,
+    prefix_health: PrefixHealthMap,
     admission: Admission,
     read_latency: TransferLatencyTracker,
     write_latency: TransferLatencyTracker,
@@ -64,6 +69,7 @@ impl Scheduler {
     pub fn new(environment: Environment, telemetry: Telemetry) -> Self {
         let state = State {
             rate_limits: RateLimits::default(),
+            prefix_health: PrefixHealthMap::default(),
             admission: Admission::new(),
             read_latency: TransferLatencyTracker::default(),
             write_latency: TransferLatencyTracker::default(),
@@ -117,13 +123,13 @@ impl Scheduler {
     where
         F: Future<Output = Result<T, StoreError>>,
     {
-        let semaphore = &self.in_flight_bytes[request.priority as usize];
-        let Ok(_permit) = timeout_at(deadline, semaphore.acquire_many(request.compute_charge())).await else {
-            return Err(StoreError::Throttled { message: format!("{request} found no free connection") });
-        };
+        let mut permit = Some(self.acquire_permit(request, deadline).await?);
         let mut attempt_count = 0;
         loop {
-            self.wait_for_rate_limit(request, deadline).await?;
+            self.wait_for_rate_limit(request, deadline, &mut permit).await?;
+            if permit.is_none() {
+                permit = Some(self.acquire_permit(request, deadline).await?);
+            }
             attempt_count += 1;
             let attempt_start = Instant::now();
             let error = match self.send_attempt(request, &attempt).await {
@@ -141,8 +147,22 @@ impl Scheduler {
             {
                 return Err(error);
             }
+            permit.take_if(|_| matches!(error, StoreError::Throttled { .. }));
             sleep_until(retry_time).await;
         }
+    }
+
+    async fn acquire_permit(
+        &self,
+        request: &Request<'_>,
+        deadline: Instant,
+    ) -> Result<SemaphorePermit<'_>, StoreError> {
+        let semaphore = &self.in_flight_bytes[request.priority as usize];
+        let Ok(Ok(permit)) = timeout_at(deadline, semaphore.acquire_many(request.compute_charge())).await
+        else {
+            return Err(StoreError::Throttled { message: format!("{request} found no free connection") });
+        };
+        Ok(permit)
     }
 
     fn try_start_retry(&self, request: &Request, error: &StoreError) -> bool {
@@ -156,7 +176,13 @@ impl Scheduler {
         is_allowed
     }
 
-    async fn wait_for_rate_limit(&self, request: &Request<'_>, deadline: Instant) -> Result<(), StoreError> {
+    /// Releases `permit` before it waits, because the requests of other prefixes need it.
+    async fn wait_for_rate_limit(
+        &self,
+        request: &Request<'_>,
+        deadline: Instant,
+        permit: &mut Option<SemaphorePermit<'_>>,
+    ) -> Result<(), StoreError> {
         let deferral_end = Instant::now() + request.priority.get_max_deferral();
         loop {
             let now = Instant::now();
@@ -174,6 +200,7 @@ impl Scheduler {
                 (delay, is_deferred)
             };
             if !delay.is_zero() {
+                *permit = None;
                 sleep(delay).await;
             }
             if !is_deferred {
@@ -236,10 +263,18 @@ impl Scheduler {
         });
         let now = Instant::now();
         let mut state = self.state.lock();
+        if request.priority == Priority::Query && request.operation == RequestKind::Get {
+            let has_failed = result.as_ref().is_err_and(StoreError::is_transient);
+            state.prefix_health.record_attempt(request.hash_prefix(), start, has_failed);
+        }
         match &result {
             Err(StoreError::Throttled { .. }) => {
-                state.rate_limits.get_or_insert(request, now).record_response(now, true);
-                state.hedge_budget.try_spend();
+                let limit = state.rate_limits.get_or_insert(request, now);
+                limit.record_response(now, true);
+                // A prefix with a limit gets no hedges, and must not use up those of the others.
+                if !limit.is_active() {
+                    state.hedge_budget.try_spend();
+                }
                 state.congested_attempt_count += 1;
                 self.telemetry.throttled_attempts.increment(1);
             }
@@ -277,6 +312,14 @@ impl Scheduler {
         state.last_timed_out_read_start > state.last_successful_read_start
     }
 
+    pub fn are_most_prefixes_timely(&self, start: Instant) -> bool {
+        self.state.lock().prefix_health.are_most_timely(start)
+    }
+
+    pub fn is_prefix_throttled(&self, key: &str) -> bool {
+        self.state.lock().rate_limits.get_or_insert(&Request::for_query_read(key), Instant::now()).is_active()
+    }
+
     pub fn check_admission(&self) -> Result<(), StoreError> {
         let result =
             self.state.lock().admission.check_query(Instant::now(), || self.environment.draw_fraction());
@@ -289,11 +332,11 @@ impl Scheduler {
         let mut state = self.state.lock();
         for key in keys {
             let key = key.as_ref();
-            let request =
-                Request { operation: RequestKind::Get, key, byte_count: 0, priority: Priority::Query };
-            let debt = state.rate_limits.get_or_insert(&request, now).get_debt(now);
+            let debt = state.rate_limits.get_or_insert(&Request::for_query_read(key), now).get_debt(now);
             if debt > MAX_ADMITTED_DEBT {
-                state.admission.record_refusal();
+                if !state.prefix_health.are_most_timely(now - PREFIX_HEALTH_PERIOD) {
+                    state.admission.record_refusal();
+                }
                 self.telemetry.refused_queries.increment(1);
                 let message = format!("the prefix of {key} is {debt:?} ahead of its rate limit");
                 return Err(StoreError::Throttled { message });

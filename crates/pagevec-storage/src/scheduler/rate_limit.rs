@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Request;
 
@@ -45,8 +44,7 @@ impl RateLimits {
             self.limits.retain(|_, limit| now < limit.last_response + CLEANUP_INTERVAL);
             self.next_cleanup = Some(now + CLEANUP_INTERVAL);
         }
-        let hash = xxh3_64_with_seed(request.get_prefix().as_bytes(), request.operation.is_write().into());
-        let limit = self.limits.entry(hash).or_insert_with(|| RateLimit::new(now));
+        let limit = self.limits.entry(request.hash_prefix()).or_insert_with(|| RateLimit::new(now));
         limit.pacing.take_if(|pacing| pacing.expiry <= now);
         limit
     }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 /// Each request counts as at least this many in-flight bytes, which bounds the number of connections.
 const MIN_CHARGE_BYTES: u64 = 128 << 10;
 /// Timeouts grow with the length of the transfer at this rate.
@@ -86,10 +88,17 @@ pub(crate) struct Request<'a> {
     pub priority: Priority,
 }
 
-impl Request<'_> {
-    /// Returns the first segment of the key. S3 partitions by leading characters, so namespaces share its limit.
-    pub(super) fn get_prefix(&self) -> &str {
-        self.key.split_once('/').map_or(self.key, |(prefix, _)| prefix)
+impl<'a> Request<'a> {
+    /// Describes any read of `key` by a query.
+    pub(super) fn for_query_read(key: &'a str) -> Self {
+        Self { operation: RequestKind::Get, key, byte_count: 0, priority: Priority::Query }
+    }
+
+    /// Hashes the direction and the first segment of the key. S3 partitions by leading characters, so namespaces share
+    /// its limit.
+    pub(super) fn hash_prefix(&self) -> u64 {
+        let prefix = self.key.split_once('/').map_or(self.key, |(prefix, _)| prefix);
+        xxh3_64_with_seed(prefix.as_bytes(), self.operation.is_write().into())
     }
 
     pub(super) fn is_hedged(&self) -> bool {

@@ -312,3 +312,18 @@ async fn unresponsive_store_fails_a_query_read_in_bounded_time() {
     let error = scheduler.execute(request, std::future::pending::<Result<(), StoreError>>).await.unwrap_err();
     assert!(matches!(error, StoreError::Unavailable { .. }) && start.elapsed() < Duration::from_secs(6));
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_that_wait_for_a_throttled_prefix_hold_no_connection() {
+    const THROTTLED_READ_COUNT: usize = 5000;
+    let fleet = Fleet::new(1, Model { prefix_limit: Some(500.0), ..Model::default() });
+    let throttled_reads = join_all((0..THROTTLED_READ_COUNT).map(|_| fleet.read(0, 0, Priority::Query)));
+    let other_reads = async {
+        sleep(Duration::from_millis(700)).await;
+        for _ in 0..20 {
+            timeout(Duration::from_millis(100), fleet.read(0, 1, Priority::Query)).await.unwrap().unwrap();
+        }
+    };
+    let (results, ()) = tokio::join!(throttled_reads, other_reads);
+    assert!(results.iter().any(Result::is_err));
+}

@@ -117,7 +117,7 @@ impl Model {
                 Duration::from_millis(start + self.environment.draw_u64() % (end - start))
             };
             sleep(draw_latency(&self.subquery_latency_ms)).await;
-            let _round = time_read_round();
+            let _round = time_read_round(|_| false);
             let server = self.servers.acquire().await;
             sleep(SERVICE_TIME).await;
             drop(server);
@@ -166,7 +166,7 @@ async fn many_nodes_keep_half_of_their_throughput_on_a_saturated_link() {
         let run_query = || {
             let (model, link_idle_at) = (model.clone(), link_idle_at.clone());
             let search = async move {
-                let _round = time_read_round();
+                let _round = time_read_round(|_| false);
                 let end = Instant::now().max(*link_idle_at.lock()) + transfer_duration;
                 *link_idle_at.lock() = end;
                 let result = tokio::time::timeout(READ_TIMEOUT, sleep_until(end)).await;
@@ -327,7 +327,7 @@ async fn long_scan_defers_shedding_unless_reads_are_waiting() {
     for (has_read_round, expected_age) in [(false, SCAN_DURATION + SHEDDING_AGE), (true, SHEDDING_AGE)] {
         let query = async move {
             mark_query_sheddable();
-            let _round = has_read_round.then(time_read_round);
+            let _round = has_read_round.then(|| time_read_round(|_| false));
             let scan = time_long_scan();
             sleep(SCAN_DURATION).await;
             drop(scan);
