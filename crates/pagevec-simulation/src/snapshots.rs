@@ -176,6 +176,7 @@ impl Simulation {
                 self.call_with_retries(name, self.draw_release(name, snapshot_name)).await?;
                 sleep(random.draw_duration(100..=3000)).await;
                 let result = self.read_export(name, &export).await;
+                let result = result.and(self.read_random_selection(name, &export).await);
                 return self.cancel_job(index, name, export.job_id).await.and(result);
             }
         };

@@ -293,6 +293,7 @@ impl Simulation {
                 let export = self.begin_export(index, name).await?;
                 sleep(random.draw_duration(100..=8000)).await;
                 let result = self.read_export(name, &export).await;
+                let result = result.and(self.read_random_selection(name, &export).await);
                 self.cancel_job(self.choose_node(), name, export.job_id).await.and(result)
             }
             197 => self.write(index, name, shape, Write::from_deletes(0..=max_id)).await.map(drop),

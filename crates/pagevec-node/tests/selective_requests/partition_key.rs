@@ -4,16 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_index::{
-    AttributeSchema, Attributes, Filter, Operator, Patch, Ranking, RowBatch, RowId, ScalarType, SchemaUpdate,
-    SearchRequest, Value, WriteRequest,
+    AttributeSchema, Attributes, Filter, Operator, PartId, Patch, Ranking, RowBatch, RowId, ScalarType,
+    SchemaUpdate, SearchRequest, Value, VersionSide, WriteRequest,
 };
 use pagevec_node::{
-    ErrorCode, LookupRequest, NodeConfig, ReadQuota, ReadRequest, ReadResult, TextSearchRequest,
+    ErrorCode, LookupRequest, NodeConfig, ReadQuota, ReadRequest, ReadResult, RowSelection, TextSearchRequest,
 };
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{Deployment, LOAD_DURATION, ROW_COUNT, SCOPE, create_vector};
+use super::{Deployment, LOAD_DURATION, NAME, ROW_COUNT, SCOPE, create_vector};
 
 const KEY_COUNT: u64 = 40;
 /// Longer than a segment stays cached without an active key.
@@ -274,4 +274,50 @@ async fn a_flush_does_not_wait_for_a_key_index_without_memory() {
     assert!((1..=6).contains(&lookup_count), "{lookup_count} lookups");
     assert!(deployment.get_counter("pagevec_key_index_loads_refused_total") > 0);
     assert_eq!(deployment.count_rows(None).await, ROW_COUNT - 1);
+}
+
+/// Exports the matches of `filter`. Returns their number, and the bytes and the requests that the parts have read.
+async fn measure_export(deployment: &Deployment, filter: Option<Filter>) -> [u64; 3] {
+    let count_reads = || {
+        ["requested_bytes", "requests"].map(|name| {
+            deployment.get_counter(&format!(
+                r#"pagevec_store_{name}_total{{operation="get",priority="background"}}"#
+            ))
+        })
+    };
+    let node = &deployment.nodes[0];
+    let job_id = node.begin_export(&SCOPE).await.unwrap().job_id;
+    let service = node.get_export_service();
+    let selection = RowSelection { filter, ..RowSelection::default() };
+    deployment.wait_until_settled().await;
+    let [initial_bytes, initial_read_count] = count_reads();
+    let description = service.describe_selection(NAME, job_id, &selection).await.unwrap();
+    let mut row_count = 0;
+    for index in 0..description.target.part_count {
+        let part = PartId { side: VersionSide::Target, index };
+        let (rows, _) = service.get_selection_part(NAME, job_id, &selection, part).await.unwrap();
+        row_count += rows.len() as u64;
+    }
+    let [byte_count, read_count] = count_reads();
+    node.finish_export(&SCOPE, job_id).await.unwrap();
+    [row_count, byte_count - initial_bytes, read_count - initial_read_count]
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_of_a_key_reads_only_the_records_of_that_key() {
+    let deployment = start_deployment().await;
+    let [row_count, total_bytes, _] = measure_export(&deployment, None).await;
+    assert_eq!(row_count, ROW_COUNT);
+    let [row_count, byte_count, read_count] = measure_export(&deployment, Some(select_key(7))).await;
+    assert_eq!(row_count, ROW_COUNT / 2 / KEY_COUNT);
+    assert!(
+        read_count == 1 && byte_count * ROW_COUNT <= 2 * total_bytes * row_count,
+        "{read_count} reads of {byte_count} bytes"
+    );
+    let [row_count, byte_count, _] = measure_export(&deployment, Some(select_key(0))).await;
+    assert!(
+        byte_count * ROW_COUNT * 10 <= 12 * total_bytes * row_count,
+        "{byte_count} of {total_bytes} bytes"
+    );
+    assert_eq!(measure_export(&deployment, Some(select_key(77))).await, [0; 3]);
 }
