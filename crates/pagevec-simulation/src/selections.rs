@@ -50,7 +50,11 @@ fn compare_tables(base: &Table, target: &Table) -> BTreeMap<u64, ChangeType> {
 
 impl Simulation {
     /// Reads `export` with random options that its schema allows.
-    pub(crate) async fn read_random_selection(&self, name: &'static str, export: &ExportDescription) -> Result<()> {
+    pub(crate) async fn read_random_selection(
+        &self,
+        name: &'static str,
+        export: &ExportDescription,
+    ) -> Result<()> {
         let random = &self.random;
         let table = self.with_namespace(name, |namespace| namespace.get_version(export.version).table);
         let groups = Vec::from_iter(table.values().map(|row| Some(row.group)).chain([Some(0)]));

@@ -1,4 +1,4 @@
-//! CSV and TSV, with a header and the vector as the text of one cell.
+//! CSV, TSV and Concordance load files, with a header and the vector as the text of one cell.
 
 use std::io::{BufRead, Chain, Read, Take};
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use csv::{ByteRecord, ReaderBuilder};
 use pagevec_index::{Attributes, ID_FIELD, RowId, Value};
 
 use super::quote_scanner::{Dialect, QuoteScanner, strip_quote_marker};
+use super::separators::Separators;
 use super::spark::is_spark_file;
 use super::text::{MAX_ROW_TEXT_BYTES, TextFile};
 use super::text_values::parse_vector_text;
@@ -18,10 +19,13 @@ use super::{
 use crate::bulk::input::InputFile;
 
 /// The tab comes last, because it can be the padding of another delimiter.
-const DELIMITERS: &[u8] = b",;|\t";
+const DELIMITERS: &[char] = &[',', ';', '|', '\t'];
+const CONCORDANCE_DELIMITER: char = '\u{14}';
+const CONCORDANCE_QUOTE: char = 'þ';
 /// A record that is appended to the text, and is not UTF-8. The parser ends an open quote silently at the end of its
 /// input, which would turn all later rows into one cell. Such a cell also takes in this record.
 const END_RECORD: &[u8] = b"\n\xff";
+const CRLF_END_RECORD: &[u8] = b"\r\n\xff";
 const QUOTING_HINT: &str = "if the file does not quote its cells, pass --no-quoting";
 const ESCAPE_ERROR: &str = "a quoted cell has a backslash escape as Spark writes it by default, which RFC 4180 reads \
     as text; write Parquet instead. If the file was written with the option escape set to a double quote, rename it so \
@@ -34,14 +38,18 @@ pub fn open_csv(
 ) -> anyhow::Result<(FileHeader, ChunkTasks)> {
     let TextFile { reader, prefix, counter } = TextFile::open(file)?;
     let ends_with_line_feed = prefix.iter().find(|byte| b"\r\n".contains(byte)) != Some(&b'\r');
-    let dialect = Dialect { detects_escapes: is_spark_file(&file.name), ..choose_dialect(&prefix, options) };
+    let dialect = Dialect { detects_escapes: is_spark_file(&file.name), ..choose_dialect(&prefix, options)? };
+    let separators = dialect.separators;
+    // A last line without a line break must end like the others, so that its number is right.
+    let suffix = if ends_with_line_feed { END_RECORD } else { CRLF_END_RECORD };
+    let reader = separators.substitute_bytes(reader);
     let reader =
-        create_builder(dialect).from_reader(QuoteScanner::new(reader.chain(END_RECORD), dialect).take(0));
-    let mut reader = RecordReader { reader, ends_with_line_feed, is_done: false };
+        create_builder(dialect).from_reader(QuoteScanner::new(reader.chain(suffix), dialect).take(0));
+    let mut reader = RecordReader { reader, separators, ends_with_line_feed, is_done: false };
     let Some((_, header)) = reader.read_record()? else {
         return Ok((FileHeader::default(), Box::new(std::iter::empty())));
     };
-    let layout = Arc::new(CsvLayout::new(&header, dialect.delimiter, options).context("the header line")?);
+    let layout = Arc::new(CsvLayout::new(&header, separators, options).context("the header line")?);
     let header = FileHeader { column_names: layout.column_names.clone(), ..FileHeader::default() };
     let mut read_chunk = move || {
         let (mut records, mut byte_count) = (Vec::new(), 0);
@@ -61,34 +69,51 @@ pub fn open_csv(
 
 fn create_builder(dialect: Dialect) -> ReaderBuilder {
     let mut builder = ReaderBuilder::new();
-    builder.delimiter(dialect.delimiter).quoting(dialect.has_quoting).has_headers(false).flexible(true);
+    builder.delimiter(dialect.separators.get_delimiter_byte()).has_headers(false).flexible(true);
+    match dialect.separators.get_quote_byte() {
+        Some(quote) => builder.quote(quote),
+        None => builder.quoting(false),
+    };
     builder
 }
 
-/// Returns the dialect with whose delimiter the header has the vector column, or a name that differs from it in case.
-fn choose_dialect(prefix: &[u8], options: &ReadOptions) -> Dialect {
-    let default_dialect = Dialect {
-        delimiter: b',',
-        has_quoting: !options.no_quoting,
-        allows_padding: options.cell_spaces != Some(CellSpaces::Keep),
-        detects_escapes: false,
-    };
+/// Returns the dialect of the flags. Without `--delimiter`, it is one with which the header has the vector column, or a
+/// name that differs from it in case.
+fn choose_dialect(prefix: &[u8], options: &ReadOptions) -> anyhow::Result<Dialect> {
+    let text = String::from_utf8_lossy(prefix);
+    let header_line = text.lines().map(str::trim).find(|line| !line.is_empty()).unwrap_or_default();
+    let is_concordance = header_line.contains(CONCORDANCE_DELIMITER);
+    let default_quote =
+        if is_concordance && header_line.starts_with(CONCORDANCE_QUOTE) { CONCORDANCE_QUOTE } else { '"' };
+    let quote = (!options.no_quoting).then(|| options.quote.unwrap_or(default_quote));
+    ensure!(!quote.is_some_and(char::is_whitespace), "--quote must not be a space or a tab");
+    let known_delimiter = options.delimiter.or(is_concordance.then_some(CONCORDANCE_DELIMITER));
+    let delimiters = known_delimiter.as_ref().map_or(DELIMITERS, std::slice::from_ref);
+    let mut dialects =
+        delimiters.iter().filter(|&&delimiter| Some(delimiter) != quote).map(|&delimiter| Dialect {
+            separators: Separators { delimiter, quote },
+            allows_padding: options.cell_spaces != Some(CellSpaces::Keep),
+            detects_escapes: false,
+        });
+    let default_dialect =
+        dialects.clone().next().context("--delimiter and --quote must be different characters")?;
     let has_vector_column = |&dialect: &Dialect| {
-        let reader = create_builder(dialect).from_reader(QuoteScanner::new(prefix, dialect));
+        let text = dialect.separators.substitute_bytes(Box::new(prefix));
+        let reader = create_builder(dialect).from_reader(QuoteScanner::new(text, dialect));
         let header = reader.into_byte_records().flatten().next().unwrap_or_default();
         let mut names = header.iter().map(|name| get_content(name).trim_ascii());
         // The tab leaves a file with a single, unquoted column intact.
-        (header.len() > 1 || dialect.delimiter == b'\t')
+        (header.len() > 1 || dialect.separators.delimiter == '\t')
             && names.any(|name| name.eq_ignore_ascii_case(options.get_vector_column().as_bytes()))
     };
-    let mut dialects = DELIMITERS.iter().map(|&delimiter| Dialect { delimiter, ..default_dialect });
-    dialects.find(has_vector_column).unwrap_or(default_dialect)
+    Ok(dialects.find(has_vector_column).unwrap_or(default_dialect))
 }
 
 type TerminatedText = Chain<Box<dyn BufRead + Send>, &'static [u8]>;
 
 struct RecordReader {
     reader: csv::Reader<Take<QuoteScanner<TerminatedText>>>,
+    separators: Separators,
     /// With CRLF, the parser ends a record before the line feed.
     ends_with_line_feed: bool,
     is_done: bool,
@@ -105,7 +130,9 @@ impl RecordReader {
                 bail!("line {line_number}: {ESCAPE_ERROR}");
             }
             if let Some(line_number) = self.reader.get_ref().get_ref().invalid_line_number {
-                bail!("line {line_number}: text follows a closing quote; {QUOTING_HINT}");
+                bail!(
+                    "line {line_number}: text follows a closing quote; write a quote within a cell twice, or, {QUOTING_HINT}"
+                );
             }
             let is_complete = self.reader.get_ref().limit() > 0 && !record.as_slice().ends_with(END_RECORD);
             // The record's own position precedes the blank lines before it.
@@ -119,7 +146,7 @@ impl RecordReader {
                  {QUOTING_HINT}"
             );
             if !self.is_done && record.iter().any(|cell| !get_content(cell).trim_ascii().is_empty()) {
-                return Ok(Some((line_number, record)));
+                return Ok(Some((line_number, self.separators.restore_cells(record))));
             }
         }
         Ok(None)
@@ -136,12 +163,13 @@ struct CsvLayout {
 }
 
 impl CsvLayout {
-    fn new(header: &ByteRecord, delimiter: u8, options: &ReadOptions) -> anyhow::Result<Self> {
+    fn new(header: &ByteRecord, separators: Separators, options: &ReadOptions) -> anyhow::Result<Self> {
         let (mut column_names, mut columns) = (ColumnNames::new(), Vec::new());
         for (index, name) in header.iter().enumerate() {
             let text = decode_cell(name)?.trim();
             ensure!(
-                options.no_quoting || strip_quote_marker(name).is_some() || !text.starts_with('"'),
+                strip_quote_marker(name).is_some()
+                    || !separators.quote.is_some_and(|quote| text.starts_with(quote)),
                 "the space before the column name {text} makes its quotes part of the name; remove that space"
             );
             let name = match (index, text) {
@@ -158,7 +186,7 @@ impl CsvLayout {
         let is_padded = unquoted_names.peek().is_some()
             && unquoted_names.all(|name| name.first().is_some_and(u8::is_ascii_whitespace));
         let cell_spaces = options.cell_spaces.or(is_padded.then_some(CellSpaces::Trim));
-        Ok(Self { delimiter: delimiter.into(), cell_spaces, column_names, columns })
+        Ok(Self { delimiter: separators.delimiter, cell_spaces, column_names, columns })
     }
 
     fn convert_records(&self, records: Vec<(u64, ByteRecord)>) -> anyhow::Result<Chunk> {
@@ -179,7 +207,7 @@ impl CsvLayout {
     fn append_record(&self, chunk: &mut Chunk, record: &ByteRecord) -> anyhow::Result<()> {
         ensure!(
             record.len() == self.columns.len(),
-            "the row has {} cells, but the header has {}; a cell that contains the delimiter needs double quotes",
+            "the row has {} cells, but the header has {}; a cell that contains the delimiter needs quotes",
             record.len(),
             self.columns.len()
         );

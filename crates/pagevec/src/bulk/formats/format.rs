@@ -14,11 +14,11 @@ pub enum Format {
     Parquet,
     #[value(alias = "json")]
     Jsonl,
-    #[value(alias = "tsv")]
+    #[value(aliases = ["tsv", "dat"])]
     Csv,
 }
 
-const EXTENSIONS: [(&str, Format); 13] = [
+const EXTENSIONS: [(&str, Format); 14] = [
     ("npy", Format::Npy),
     ("fvecs", Format::Fvecs),
     ("bvecs", Format::Bvecs),
@@ -32,6 +32,7 @@ const EXTENSIONS: [(&str, Format); 13] = [
     ("json", Format::Jsonl),
     ("csv", Format::Csv),
     ("tsv", Format::Csv),
+    ("dat", Format::Csv),
 ];
 
 impl Format {

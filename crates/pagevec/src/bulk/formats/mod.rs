@@ -16,6 +16,7 @@ mod parquet;
 mod parquet_batches;
 mod quote_scanner;
 mod read_ahead;
+mod separators;
 mod spark;
 mod table_layout;
 mod text;

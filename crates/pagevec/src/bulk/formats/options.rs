@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use pagevec_index::{ID_FIELD, VECTOR_FIELD};
 
 use super::Format;
+use super::separators::parse_separator;
 
 /// The column in which pandas stores an index that has no name.
 pub(super) const PANDAS_INDEX_COLUMN: &str = "__index_level_0__";
@@ -31,6 +32,12 @@ pub struct ReadOptions {
     /// Struct, map or object whose fields become the attributes FIELD, instead of NAME.FIELD; repeatable
     #[arg(long = "unnest-column", value_name = "NAME")]
     pub unnested_columns: Vec<String>,
+    /// Delimiter of CSV files: one character, \t, or a code point such as U+0014 [default: by the header]
+    #[arg(long, value_name = "CHARACTER", value_parser = parse_separator)]
+    pub delimiter: Option<char>,
+    /// Quote of CSV files, in the same form [default: þ if the header starts with it and has U+0014, else "]
+    #[arg(long, value_name = "CHARACTER", value_parser = parse_separator, conflicts_with = "no_quoting")]
+    pub quote: Option<char>,
     /// Read double quotes in CSV and TSV files as ordinary text
     #[arg(long)]
     pub no_quoting: bool,

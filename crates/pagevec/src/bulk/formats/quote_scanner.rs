@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::io::{self, BufRead, Read};
 
+use super::separators::Separators;
 use super::text::MAX_ROW_TEXT_BYTES;
 
 /// Starts each quoted cell in the output. It is not UTF-8.
@@ -19,8 +20,7 @@ pub fn strip_quote_marker(cell: &[u8]) -> Option<&[u8]> {
 
 #[derive(Clone, Copy)]
 pub struct Dialect {
-    pub delimiter: u8,
-    pub has_quoting: bool,
+    pub separators: Separators,
     /// Whether spaces and tabs may surround a quoted cell.
     pub allows_padding: bool,
     /// Whether the writer may have escaped quotes and backslashes with a backslash.
@@ -68,8 +68,9 @@ impl<R: BufRead> QuoteScanner<R> {
     }
 
     /// Makes one state transition. Returns false at the end of the input.
-    fn scan_token(&mut self) -> io::Result<bool> {
-        let Dialect { delimiter, allows_padding, detects_escapes, .. } = self.dialect;
+    fn scan_token(&mut self, quote: u8) -> io::Result<bool> {
+        let Dialect { separators, allows_padding, detects_escapes } = self.dialect;
+        let delimiter = separators.get_delimiter_byte();
         let text = self.reader.fill_buf()?;
         let Some(&byte) = text.first() else { return Ok(false) };
         let is_padding = allows_padding && byte != delimiter && b" \t".contains(&byte);
@@ -80,9 +81,9 @@ impl<R: BufRead> QuoteScanner<R> {
                 self.reader.consume(1);
                 return Ok(true);
             }
-            State::CellStart if byte == b'"' => {
+            State::CellStart if byte == quote => {
                 self.padding.clear();
-                self.output.extend(b"\"".iter().chain(QUOTE_MARKER));
+                self.output.extend([quote].iter().chain(QUOTE_MARKER));
                 self.reader.consume(1);
                 self.state = State::Quoted;
                 return Ok(true);
@@ -97,21 +98,21 @@ impl<R: BufRead> QuoteScanner<R> {
                 index.map_or(State::Unquoted, |_| State::CellStart)
             }
             State::Quoted => {
-                let index = memchr::memchr2(b'"', if detects_escapes { b'\\' } else { b'"' }, text);
+                let index = memchr::memchr2(quote, if detects_escapes { b'\\' } else { quote }, text);
                 length = index.map_or(text.len(), |index| index + 1);
                 match index.map(|index| text[index]) {
-                    Some(b'"') => State::AfterQuote,
+                    Some(byte) if byte == quote => State::AfterQuote,
                     Some(_) => State::AfterBackslash,
                     None => State::Quoted,
                 }
             }
             State::AfterBackslash => {
-                if b"\"\\".contains(&byte) {
+                if [quote, b'\\'].contains(&byte) {
                     self.escape_line_number.get_or_insert(self.line_number);
                 }
                 State::Quoted
             }
-            State::AfterQuote if byte == b'"' => {
+            State::AfterQuote if byte == quote => {
                 length = 1;
                 State::Quoted
             }
@@ -133,10 +134,8 @@ impl<R: BufRead> QuoteScanner<R> {
 
 impl<R: BufRead> Read for QuoteScanner<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if !self.dialect.has_quoting {
-            return self.reader.read(buffer);
-        }
-        while self.output.len() < buffer.len() && self.scan_token()? {}
+        let Some(quote) = self.dialect.separators.get_quote_byte() else { return self.reader.read(buffer) };
+        while self.output.len() < buffer.len() && self.scan_token(quote)? {}
         self.output.read(buffer)
     }
 }

@@ -121,7 +121,7 @@ impl PartBuilder {
         self.partitions.add_attributes(path, &mut chunk, &self.options, &types, &self.types.schema.typed)?;
         let Chunk { mut rows, has_ids, locations, column_names, input_bytes, .. } = chunk;
         self.column_names.extend(column_names);
-        self.types.convert_datetimes(&types, &mut rows.attributes);
+        self.types.convert_datetimes(&types, &mut rows.attributes, &locations)?;
         let row_count = rows.len();
         let row_digest = ContentDigest::from_rows(&rows);
         let vector_digest = if has_ids { ContentDigest::EMPTY } else { ContentDigest::from_vectors(&rows) };
@@ -129,7 +129,7 @@ impl PartBuilder {
         let mut request = WriteRequest { upserts: rows, schema: types, ..Default::default() };
         let mut schema =
             request.conform(self.schema.as_ref()).map_err(|InvalidInput { message, row_index }| {
-                let hint = suggest_flags(&message);
+                let hint = suggest_flags(&message, &self.types);
                 match row_index {
                     Some(index) => {
                         anyhow!("{}: {message}{hint}", locations.describe_row(kept_indexes[index]))
@@ -179,11 +179,13 @@ impl PartBuilder {
     }
 }
 
-fn suggest_flags(message: &str) -> &'static str {
+fn suggest_flags(message: &str, types: &TypeOptions) -> &'static str {
     match message {
-        _ if message.contains("datetime") && !message.contains("expected an ISO") => {
-            " (see --schema and --datetime-unit)"
+        _ if message.contains("expected an ISO") && !types.datetime_formats.is_empty() => {
+            "; it matches no --datetime-format either"
         }
+        _ if message.contains("expected an ISO") => " (see --schema and --datetime-format)",
+        _ if message.contains("datetime") => " (see --schema and --datetime-unit)",
         _ if message.contains("attribute") => " (see --schema and --exclude-column)",
         _ if message.contains("id has type") => r#" (see --schema '{"id": "string"}')"#,
         _ => "",

@@ -7,6 +7,7 @@ mod ambiguous_numbers;
 mod build_display;
 mod builder;
 mod commit_logs;
+mod datetime_format;
 mod distinct_ids;
 mod files;
 mod job;

@@ -6,6 +6,7 @@ use anyhow::bail;
 use pagevec_index::{AttributeType, Attributes, ID_FIELD, IdType, RowId, ScalarType, Schema, Value};
 
 use super::ambiguous_numbers::find_ambiguous_number;
+use super::datetime_format::parse_formatted_datetime;
 use super::types::TypeOptions;
 use crate::bulk::formats::{Chunk, get_excerpt, parse_json_value};
 
@@ -85,18 +86,21 @@ fn check_padded_cells(chunk: &Chunk) -> anyhow::Result<()> {
 
 fn convert_column(rows: &mut [Attributes], name: &str, expected: AttributeType, options: &TypeOptions) {
     let is_declared = options.schema.typed.attributes.contains_key(name);
-    let stays_text = match expected.scalar {
+    let stays_text = |text: &str| match expected.scalar {
         _ if expected.is_array => false,
         ScalarType::Uuid => true,
         // The digits could also be a date without separators.
-        ScalarType::Datetime => options.datetime_unit.is_none(),
+        ScalarType::Datetime => {
+            options.datetime_unit.is_none()
+                || !matches!(parse_formatted_datetime(&options.datetime_formats, text), Ok(None))
+        }
         _ => false,
     };
     for row in rows {
         let Some(text) = get_trimmed_text(row, name) else { continue };
         let parse_text =
             || parse_literal(text).or_else(|| parse_scalar(text, expected.scalar).filter(|_| is_declared));
-        let value = if stays_text { None } else { parse_text() }.unwrap_or_else(|| text.into());
+        let value = if stays_text(text) { None } else { parse_text() }.unwrap_or_else(|| text.into());
         row.insert(name, value);
     }
 }

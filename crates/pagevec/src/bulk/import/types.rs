@@ -9,7 +9,8 @@ use pagevec_index::{
 };
 use serde_json::Value as Json;
 
-use crate::bulk::formats::{ColumnNames, is_similar_name};
+use super::datetime_format::{DatetimeFormat, is_zero_date, parse_formatted_datetime};
+use crate::bulk::formats::{ColumnNames, RowLocations, is_similar_name};
 use crate::bulk::protocol::list_filterable_names;
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -23,6 +24,9 @@ pub struct TypeOptions {
     /// Unit of the numbers in datetime attributes [default: ms, and a number that suggests another unit is an error]
     #[arg(long, value_name = "UNIT")]
     pub datetime_unit: Option<DatetimeUnit>,
+    /// Form of the strings in datetime attributes beside ISO 8601: a strftime pattern such as %m/%d/%Y, or rfc2822; repeatable
+    #[arg(long = "datetime-format", value_name = "FORMAT", value_parser = DatetimeFormat::parse_flag)]
+    pub datetime_formats: Vec<DatetimeFormat>,
 }
 
 /// The value of `--schema`.
@@ -66,9 +70,6 @@ impl DatetimeUnit {
             // A float resolves about a microsecond, so 0.123 s may be stored as 0.1229999.
             Value::Float(number) | Value::RoundedFloat(number) => {
                 ((number * (f64::from(self as u32) / 1e3)).round() as i128).saturating_mul(1_000)
-            }
-            Value::Array(ref elements) => {
-                return Value::Array(elements.iter().map(|element| self.convert_value(element)).collect());
             }
             _ => return value.clone(),
         };
@@ -129,15 +130,42 @@ impl TypeOptions {
         Ok(())
     }
 
-    pub fn convert_datetimes(&self, types: &SchemaUpdate, rows: &mut [Attributes]) {
-        let Some(unit) = self.datetime_unit else { return };
+    /// Applies `--datetime-unit` and `--datetime-format`. Other values remain, for validation to convert or to report.
+    pub fn convert_datetimes(
+        &self,
+        types: &SchemaUpdate,
+        rows: &mut [Attributes],
+        locations: &RowLocations,
+    ) -> anyhow::Result<()> {
+        let has_formats = !self.datetime_formats.is_empty();
+        if self.datetime_unit.is_none() && !has_formats {
+            return Ok(());
+        }
         for (name, _) in types.attributes.iter().filter(|(_, attribute)| is_datetime(attribute)) {
-            for row in rows.iter_mut() {
-                if let Some(value) = row.get(name) {
-                    row.insert(name, unit.convert_value(value));
+            for (index, row) in rows.iter_mut().enumerate() {
+                let Some(value) = row.get(name) else { continue };
+                let describe_cell = || format!("{}: attribute {name:?}", locations.describe_row(index));
+                match self.convert_datetime(value).with_context(describe_cell)? {
+                    Value::Text(text) if has_formats && is_zero_date(&text) => {
+                        row.retain(|other| other != name)
+                    }
+                    value => row.insert(name, value),
                 }
             }
         }
+        Ok(())
+    }
+
+    fn convert_datetime(&self, value: &Value) -> anyhow::Result<Value> {
+        let converted = match value {
+            Value::Array(elements) => {
+                let elements = elements.iter().map(|element| self.convert_datetime(element));
+                Some(Value::Array(elements.collect::<anyhow::Result<_>>()?))
+            }
+            Value::Text(text) => parse_formatted_datetime(&self.datetime_formats, text)?.map(Value::Datetime),
+            _ => self.datetime_unit.map(|unit| unit.convert_value(value)),
+        };
+        Ok(converted.unwrap_or_else(|| value.clone()))
     }
 
     /// Checks that no flag has missed the column that it was meant for. Declaring an unused attribute is allowed.
@@ -151,10 +179,16 @@ impl TypeOptions {
                 bail!("--schema declares {name:?}, but the column is named {column:?}");
             }
         }
-        ensure!(
-            self.datetime_unit.is_none() || schema.attributes.values().any(is_datetime),
-            "--datetime-unit applies to no attribute; declare one as datetime with --schema"
-        );
+        let flags = [
+            ("--datetime-unit", self.datetime_unit.is_some()),
+            ("--datetime-format", !self.datetime_formats.is_empty()),
+        ];
+        for (flag, is_set) in flags {
+            ensure!(
+                !is_set || schema.attributes.values().any(is_datetime),
+                "{flag} applies to no attribute; declare one as datetime with --schema"
+            );
+        }
         Ok(())
     }
 }

@@ -194,3 +194,27 @@ async fn a_part_with_the_rows_of_an_imported_file_needs_a_confirmation() {
     send_commit(json!({"part_count": 1, "reimport_after": version})).await.expect_success();
     wait_until("the import is published", async || count_rows(api).await == 3).await;
 }
+
+#[tokio::test]
+async fn another_delimiter_or_datetime_format_does_not_hide_a_repetition() {
+    let setup = Setup::start_node().await;
+    setup.write_file(
+        "d.dat",
+        "\u{feff}þidþ\u{14}þvectorþ\u{14}þsentþ\r\nþ1þ\u{14}þ[1]þ\u{14}þ01/02/2019þ\r\n",
+    );
+    setup.write_file("d.csv", "id¶vector¶sent\n1¶[1]¶02.01.2019\n");
+    let schema = r#"--schema={"sent": "datetime"}"#;
+    let month_first = ["d.dat", schema, "--datetime-format=%m/%d/%Y"];
+    let day_first = ["d.dat", schema, "--datetime-format=%d/%m/%Y"];
+    // No write has followed the import, so a corrected format needs no confirmation.
+    for (arguments, expected) in
+        [(day_first, "2019-02-01T00:00:00.000Z"), (month_first, "2019-01-02T00:00:00.000Z")]
+    {
+        setup.import_files(&arguments).await;
+        assert_eq!(list_rows(&setup.node.api, "docs").await[0]["sent"], expected);
+    }
+    setup.delete_row(1).await;
+    setup.expect_refusal(&month_first).await;
+    setup.expect_refusal(&day_first).await;
+    setup.expect_refusal(&["d.csv", "--delimiter=¶", "--datetime-format=%d.%m.%Y"]).await;
+}

@@ -1,0 +1,81 @@
+//! The value of `--datetime-format`.
+
+use anyhow::{Context, bail, ensure};
+use chrono::NaiveTime;
+use chrono::format::{Fixed, Item, Numeric, Parsed, StrftimeItems};
+
+const EXAMPLE: &str = "an example is '%m/%d/%Y %I:%M %p'";
+
+/// A form in which datetimes are written.
+#[derive(Clone, Debug)]
+pub struct DatetimeFormat {
+    text: String,
+    items: Vec<Item<'static>>,
+}
+
+impl DatetimeFormat {
+    /// Parses a strftime pattern, or `rfc2822`. It refuses the specifiers that chrono would misread silently.
+    pub fn parse_flag(text: &str) -> anyhow::Result<Self> {
+        if text == "rfc2822" {
+            return Ok(Self { text: text.into(), items: vec![Item::Fixed(Fixed::RFC2822)] });
+        }
+        // In Python, %f is a fraction. In chrono, it is a number of nanoseconds.
+        let items = StrftimeItems::new(&text.replace(".%f", "%.f")).parse_to_owned();
+        let items = items.ok().with_context(|| format!("it has an unknown % specifier; {EXAMPLE}"))?;
+        let mut has_year = false;
+        for item in &items {
+            match item {
+                Item::Fixed(Fixed::TimezoneName) => {
+                    bail!(
+                        "%Z is not supported, because names of zones are ambiguous; use %z, or the text UTC"
+                    )
+                }
+                Item::Numeric(Numeric::Nanosecond, _) => bail!("%f must follow a point"),
+                Item::Numeric(Numeric::Year | Numeric::YearMod100 | Numeric::Timestamp, _)
+                | Item::Fixed(Fixed::RFC3339) => has_year = true,
+                _ => {}
+            }
+        }
+        ensure!(has_year, "expected a strftime pattern with a year, or rfc2822; {EXAMPLE}");
+        Ok(Self { text: text.into(), items })
+    }
+
+    /// Returns the Unix milliseconds of `text`, if it has this format. Without an offset it is in UTC.
+    fn parse_datetime(&self, text: &str) -> Option<i64> {
+        let mut parsed = Parsed::new();
+        chrono::format::parse(&mut parsed, text, self.items.iter()).ok()?;
+        // %Y would read 01/31/19 as a day of the year 19.
+        if parsed.year().is_some_and(|year| year < 1000 && !text.contains(&format!("{year:04}"))) {
+            return None;
+        }
+        let offset_seconds = parsed.offset().unwrap_or(0);
+        let has_time = parsed.hour_mod_12().or(parsed.minute()).is_some() || parsed.timestamp().is_some();
+        let local_time = match has_time {
+            true => parsed.to_naive_datetime_with_offset(offset_seconds).ok()?,
+            false => parsed.to_naive_date().ok()?.and_time(NaiveTime::MIN),
+        };
+        Some(local_time.and_utc().timestamp_millis() - 1_000 * i64::from(offset_seconds))
+    }
+}
+
+/// Returns the Unix milliseconds of `text`, if it has any of `formats`. Fails if two of them read it differently.
+pub fn parse_formatted_datetime(formats: &[DatetimeFormat], text: &str) -> anyhow::Result<Option<i64>> {
+    let mut readings =
+        formats.iter().filter_map(|format| Some((format, format.parse_datetime(text.trim())?)));
+    let Some((format, time_ms)) = readings.next() else { return Ok(None) };
+    if let Some((other, _)) = readings.find(|&(_, other_ms)| other_ms != time_ms) {
+        bail!(
+            "{text:?} is ambiguous: the values {:?} and {:?} of --datetime-format read it differently",
+            format.text,
+            other.text
+        );
+    }
+    Ok(Some(time_ms))
+}
+
+/// Returns whether `text` is a date such as `00/00/0000`, which load files have for a missing one.
+pub fn is_zero_date(text: &str) -> bool {
+    text.trim().starts_with("00")
+        && text.matches('0').count() >= 6
+        && text.chars().all(|character| "0/-.: ".contains(character))
+}
