@@ -24,7 +24,7 @@ class Verdict:
 def classify_read(event: Event) -> str:
     request = event.request
     if event.kind == "export":
-        return "export"
+        return "export of changes" if "since" in request else "selective export" if request else "export"
     if "aggregate_by" in request:
         return "group count" if "group_by" in request else "count"
     rank_by = request.get("rank_by", ["id"])
@@ -48,6 +48,8 @@ def find_field_mismatch(event: Event, row: Json, written: Json) -> str | None:
         True if event.kind == "export" else event.request.get("include_attributes", [])
     )
     expected = written if isinstance(included, bool) else {name: written[name] for name in ["id", *included]}
+    excluded = event.request.get("exclude_attributes", [])
+    expected = {name: value for name, value in expected.items() if name not in excluded}
     actual = {name: value for name, value in row.items() if name != "$dist" and value is not None}
     return None if actual == expected else f"row {actual} differs from {expected}"
 
@@ -131,7 +133,7 @@ def check_answer(table: RowTable, snapshot: np.ndarray, event: Event) -> Verdict
     if "search" not in read_type:
         ordered = matches[order_rows(table, matches, request.get("rank_by", ["id", "asc"]))]
         expected_ids = table.ids[ordered[limit_rows(table, ordered, event)[request.get("offset", 0) :]]]
-        if len(ids) != len(expected_ids) or (read_type != "export" and (ids != expected_ids).any()):
+        if len(ids) != len(expected_ids) or (event.kind != "export" and (ids != expected_ids).any()):
             missing_ids = np.setdiff1d(expected_ids, ids)[:10]
             return Verdict(
                 f"{len(ids)} rows, expected {len(expected_ids)} in order; absent ids include {missing_ids}"

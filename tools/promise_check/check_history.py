@@ -32,6 +32,8 @@ REQUIRED_COUNTS = [
     "checked: multi-query",
     "checked: eventual query",
     "checked: export",
+    "checked: selective export",
+    "checked: export of changes",
     "checked: named snapshot",
     "response: restore, ok",
     "checked: calls with retries",

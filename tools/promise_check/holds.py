@@ -7,6 +7,7 @@ import uuid
 
 from .client import wait_until
 from .history import Event, Json
+from .selections import SelectionFollower
 from .workload import ALL_FIELDS, Workload
 
 REPEATED_QUERY_COUNT = 6
@@ -49,7 +50,10 @@ class HoldWorkload:
         self.queries += [self.workload.generator.generate_review_request(source) for _ in range(3)]
         for query in self.queries:
             self.query_hold(query)
+        follower = SelectionFollower(self.client, self.workload.generator, source, str(self.name))
+        follower.export_snapshot()
         time.sleep(source.uniform(2, 20))
+        follower.export_changes()
 
     def run_restore(self, source: random.Random) -> None:
         """Writes before and after a snapshot, and restores it. No other client may write to the namespace."""
@@ -60,8 +64,11 @@ class HoldWorkload:
 
         write_rows()
         self.create_hold(source)
+        follower = SelectionFollower(self.client, self.workload.generator, source, str(self.name))
+        follower.export_snapshot()
         for _ in range(source.randint(1, 4)):
             write_rows()
+        follower.export_changes()
         self.commit_once("purge", "POST", "v1/purge", {})
         time.sleep(source.uniform(0, 5))
         rows = self.query_hold({"top_k": 10000, **ALL_FIELDS}).response["rows"]
