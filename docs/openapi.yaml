@@ -5,6 +5,7 @@ info:
   description: >-
     Nearest-neighbor search over object storage, with a subset of turbopuffer's v2 API. docs/api.md is the manual.
     `x-access` is the least access that an operation needs on a node with API keys. A key with `actions` needs one of `x-actions`.
+    A key with `filters` gets 403 unless the operation has `x-filtered-keys`.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers: [{url: "http://127.0.0.1:7700"}]
 security: [{bearer: []}]
@@ -49,6 +50,7 @@ paths:
       summary: Search, look up, page or count rows
       x-access: read-only
       x-actions: [query]
+      x-filtered-keys: true
       requestBody:
         required: true
         content:
@@ -78,6 +80,7 @@ paths:
       summary: List the namespaces that the key covers
       x-access: read-only
       x-actions: [metadata]
+      x-filtered-keys: true
       parameters:
         - $ref: "#/components/parameters/Prefix"
         - $ref: "#/components/parameters/Cursor"
@@ -159,6 +162,7 @@ paths:
       summary: Start loading the namespace into memory
       x-access: read-only
       x-actions: [query]
+      x-filtered-keys: true
       parameters:
         - {name: partition_key, in: query, schema: {type: string}, description: "Also load the rows whose partition key has this value"}
       responses:

@@ -6,7 +6,7 @@ import numpy as np
 
 from .grouping import count_groups, get_row_limit, limit_rows, order_rows, select_page_candidates
 from .history import Event, Json, parse_id
-from .model import RowTable, find_required_matters
+from .model import ABSENT, RowTable, find_required_matters
 from .text_model import is_keyword_ranking
 
 # Covers the rounding of a 32-term float32 sum, relative to max(1, distance).
@@ -40,7 +40,7 @@ def classify_read(event: Event) -> str:
         return "search with cursor"
     if "limit" in request:
         return "search with limit.per"
-    return "filtered search" if "filters" in request else "search"
+    return "filtered search" if "filters" in request or event.key_filter else "search"
 
 
 def find_field_mismatch(event: Event, row: Json, written: Json) -> str | None:
@@ -111,6 +111,11 @@ def check_scores(
 
 def check_answer(table: RowTable, snapshot: np.ndarray, event: Event) -> Verdict:
     request, read_type = event.request, classify_read(event)
+    if event.key_filter is not None:
+        # The key must get the answer of a namespace that has no other row.
+        snapshot = np.where(
+            np.isin(snapshot, table.select_rows(snapshot, event.key_filter)), snapshot, ABSENT
+        )
     matches = table.select_rows(snapshot, request.get("filters"))
     if read_type == "count":
         count = event.response["aggregations"]["count"]

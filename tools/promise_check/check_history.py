@@ -12,6 +12,7 @@ from .check_responses import (
 from .check_self_retrieval import MIN_HIT_RATES, check_self_retrieval
 from .check_snapshots import PATCH_FIELDS, check_snapshots
 from .history import SELF_RETRIEVAL_NAMESPACE, Event, split_multi_query
+from .keys import check_work_counts
 from .report import Report
 
 # A run without these has not tested the promises.
@@ -31,6 +32,7 @@ REQUIRED_COUNTS = [
     "checked: search with cursor",
     "checked: multi-query",
     "checked: eventual query",
+    "checked: filtered key",
     "checked: export",
     "checked: selective export",
     "checked: export of changes",
@@ -48,6 +50,7 @@ def check_history(all_events: list[Event], report: Report) -> None:
     check_calls([event for event in all_events if event.kind == "call"], report)
     all_events = [event for event in all_events if event.kind != "call"]
     check_errors(all_events, report)
+    check_work_counts(all_events, report)
     report.counts["checked: multi-query"] += sum("results" in event.response for event in all_events)
     all_events = [part for event in all_events for part in split_multi_query(event)]
     for namespace in sorted({event.namespace for event in all_events}):

@@ -98,7 +98,7 @@ def check_reproducibility(events: list[Event], report: Report) -> None:
         request = {
             name: value for name, value in event.request.items() if name not in ("snapshot", "consistency")
         }
-        first = first_events.setdefault((event.version, json.dumps(request)), event)
+        first = first_events.setdefault((event.version, json.dumps([request, event.key_filter])), event)
         report.counts["equal requests at equal versions on different nodes"] += first.port != event.port
         if any(
             first.response.get(name) != event.response.get(name)

@@ -7,13 +7,20 @@ import time
 from collections.abc import Callable
 
 from .history import Event, Json
+from .keys import ADMIN_KEY, KEY_FILTERS
 
 REQUEST_TIMEOUT_SECONDS = 60
 PROGRESS_TIMEOUT_SECONDS = 240
 
 
 def send_request(
-    port: int, method: str, path: str, body: Json | None = None, key: str | None = None, retry_count: int = 0
+    port: int,
+    method: str,
+    path: str,
+    body: Json | None = None,
+    key: str | None = None,
+    retry_count: int = 0,
+    api_key: str = ADMIN_KEY,
 ) -> tuple[int, dict, bytes]:
     """Sends one request to a loopback port. Raises ConnectionRefusedError only if nothing was sent."""
     connection = http.client.HTTPConnection("127.0.0.1", port, timeout=REQUEST_TIMEOUT_SECONDS)
@@ -21,9 +28,8 @@ def send_request(
         content = None if body is None else json.dumps(body).encode()
         key_header = {"Idempotency-Key": key} if key else {}
         retry_header = {"x-stainless-retry-count": str(retry_count)} if retry_count else {}
-        connection.request(
-            method, path, content, {"Content-Type": "application/json", **key_header, **retry_header}
-        )
+        common_headers = {"Content-Type": "application/json", "Authorization": f"Bearer {api_key}"}
+        connection.request(method, path, content, common_headers | key_header | retry_header)
         response = connection.getresponse()
         headers = {name.lower(): value for name, value in response.getheaders()}
         return response.status, headers, response.read()
@@ -42,10 +48,13 @@ def wait_until(description: str, predicate: Callable[[], object]) -> None:
 class Client:
     """Sends each request for one namespace to a random node and appends it to `events`."""
 
-    def __init__(self, ports: list[int], namespace: str, events: list[Event]) -> None:
+    def __init__(
+        self, ports: list[int], namespace: str, events: list[Event], api_key: str = ADMIN_KEY
+    ) -> None:
         self.ports = ports
         self.namespace = namespace
         self.events = events
+        self.api_key = api_key
 
     def send(
         self,
@@ -63,7 +72,7 @@ class Client:
         content = b""
         port, start = random.choice(self.ports), time.monotonic()
         try:
-            status, headers, content = send_request(port, method, path, body, key, retry_count)
+            status, headers, content = send_request(port, method, path, body, key, retry_count, self.api_key)
         except ConnectionRefusedError:
             kind = "not_sent"
         except (OSError, http.client.HTTPException):
@@ -71,6 +80,7 @@ class Client:
         end = time.monotonic()
         response = json.loads(content) if "json" in headers.get("content-type", "") else {}
         event = Event(kind, self.namespace, port, start, end, body or {}, status, response, headers)
+        event.key_filter = KEY_FILTERS.get(self.api_key)
         self.events.append(event)
         if status != 200:
             time.sleep(0.05)

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from .client import send_request, wait_until
 from .history import Json
+from .keys import list_key_entries
 
 INDEXERS = ["indexer-0", "indexer-1"]
 STORE = "store"
@@ -40,6 +41,11 @@ class Cluster:
         self.store_ports = [self.ports[name] for name in self.stores]
         self.query_ports = [self.ports[name] for name in self.query_nodes]
         self.processes: dict[str, subprocess.Popen] = {}
+        self.keys_path: Path | None = None
+
+    def require_keys(self) -> None:
+        self.keys_path = self.output_directory / "keys.json"
+        self.keys_path.write_text(json.dumps(list_key_entries()))
 
     def build_command(self, name: str) -> list[str]:
         port = self.ports[name]
@@ -55,7 +61,8 @@ class Cluster:
         if MIRROR in self.stores:
             flags += " --record-mirror s3://pagevec/check"
             flags += f" --record-mirror-endpoint http://127.0.0.1:{self.ports[MIRROR]}"
-        return [str(self.binary_directory / "pagevec"), "serve", *listen, *flags.split()]
+        keys = ["--api-keys-file", str(self.keys_path)] if self.keys_path else []
+        return [str(self.binary_directory / "pagevec"), "serve", *listen, *keys, *flags.split()]
 
     def start_process(self, name: str) -> None:
         environment = {"PATH": os.defpath, "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}

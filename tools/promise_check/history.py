@@ -29,6 +29,8 @@ class Event:
     headers: dict[str, str] = field(default_factory=dict)
     # For a query with a cursor, the rows of the earlier pages with all their attributes.
     earlier_rows: list[Json] = field(default_factory=list)
+    # The `filters` of the API key that sent the request.
+    key_filter: list | None = None
 
     @property
     def version(self) -> int | None:

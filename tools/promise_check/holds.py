@@ -52,6 +52,9 @@ class HoldWorkload:
             self.query_hold(query)
         follower = SelectionFollower(self.client, self.workload.generator, source, str(self.name))
         follower.export_snapshot()
+        for query in source.sample(self.queries, 3):
+            client = self.workload.create_filtered_client(source)
+            client.call("query", "POST", "v2/query", query | {"snapshot": self.name})
         time.sleep(source.uniform(2, 20))
         follower.export_changes()
 

@@ -99,6 +99,7 @@ class Scenario:
                 workload.run_export,
                 workload.poll_publications,
             ]
+        steps += [workload.run_filtered_key_query for workload in [*self.workloads, self.patches]]
         steps += [hold.run_hold for hold in self.holds]
         steps += [HoldWorkload(self.restores).run_restore, self.restores.run_full_scan]
         steps += [partial(self.patches.run_patch, client_index=index) for index in range(WRITER_COUNT)]
@@ -209,6 +210,7 @@ class Scenario:
 
     def run_scenario(self, duration_seconds: float) -> None:
         source = random.Random(self.seed)
+        self.cluster.require_keys()
         self.cluster.start_processes(self.cluster.process_names)
         self.load_twins(source)
         with ThreadPoolExecutor() as pool:

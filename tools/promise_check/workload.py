@@ -16,6 +16,7 @@ from .generator import (
     get_owned_ids,
 )
 from .history import Event, Json
+from .keys import KEY_FILTERS
 
 ALL_FIELDS = {"include_attributes": True, "vector_encoding": "base64"}
 # Above the size from which the receiving node uploads a write.
@@ -149,20 +150,32 @@ class Workload:
         self.client.call("query", "POST", "v2/query", body)
         time.sleep(source.uniform(0, 0.1))
 
-    def run_paged_query(self, source: random.Random) -> None:
+    def run_paged_query(self, source: random.Random, has_key_filter: bool = False) -> None:
+        client = self.create_filtered_client(source) if has_key_filter else self.client
         generate = source.choice([self.generator.generate_query, self.generator.generate_review_query])
         body = {name: value for name, value in generate(source).items() if name != "offset"} | ALL_FIELDS
         if "aggregate_by" in body:
             return
         earlier_rows: list[Json] = []
         for _ in range(5):
-            event = self.client.call("query", "POST", "v2/query", body)
+            event = client.call("query", "POST", "v2/query", body)
             event.earlier_rows = earlier_rows
             time.sleep(source.uniform(0, 0.2))
             if "next_cursor" not in event.response:
                 break
             earlier_rows = earlier_rows + event.response["rows"]
             body = body | {"cursor": event.response["next_cursor"]}
+
+    def create_filtered_client(self, source: random.Random) -> Client:
+        client = self.client
+        return Client(client.ports, client.namespace, client.events, source.choice(list(KEY_FILTERS)))
+
+    def run_filtered_key_query(self, source: random.Random) -> None:
+        if source.random() < 0.1:
+            self.run_paged_query(source, has_key_filter=True)
+        generate = source.choice([self.generator.generate_query, self.generator.generate_review_request])
+        self.create_filtered_client(source).call("query", "POST", "v2/query", generate(source))
+        time.sleep(source.uniform(0, 0.1))
 
     def poll_publications(self, _source: random.Random) -> None:
         self.client.call("versions", "GET", "v1/versions")

@@ -93,12 +93,27 @@ impl ReadRequest {
     }
 
     pub fn get_filter_mut(&mut self) -> Option<&mut Filter> {
+        self.get_filter_field().as_mut()
+    }
+
+    /// Returns the request for those of its rows that also match `row_filter`.
+    pub(crate) fn restrict_rows(&self, row_filter: &Filter) -> Self {
+        let mut request = self.clone();
+        let filter = request.get_filter_field();
+        *filter = Some(match filter.take() {
+            Some(filter) => Filter::And(vec![filter, row_filter.clone()]),
+            None => row_filter.clone(),
+        });
+        request
+    }
+
+    fn get_filter_field(&mut self) -> &mut Option<Filter> {
         match self {
             Self::Search { request: SearchRequest { filter, .. }, .. }
             | Self::TextSearch(TextSearchRequest { filter, .. })
             | Self::Lookup(LookupRequest { filter, .. })
             | Self::Count(filter)
-            | Self::GroupCounts(GroupCountRequest { filter, .. }) => filter.as_mut(),
+            | Self::GroupCounts(GroupCountRequest { filter, .. }) => filter,
         }
     }
 

@@ -1,5 +1,8 @@
-//! The client and the namespace of a request.
+//! The client of a request, and the rows that it may read.
 
+use std::sync::Arc;
+
+use pagevec_index::Filter;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,6 +18,7 @@ pub struct TenantId {
 pub struct Scope {
     principal_name: String,
     namespace: String,
+    row_filter: Option<Arc<Filter>>,
 }
 
 impl Scope {
@@ -23,7 +27,17 @@ impl Scope {
 
     /// The caller has checked that the principal may make its request in `namespace`.
     pub fn new(principal_name: &str, namespace: &str) -> Self {
-        Self { principal_name: principal_name.to_owned(), namespace: namespace.to_owned() }
+        Self { principal_name: principal_name.to_owned(), namespace: namespace.to_owned(), row_filter: None }
+    }
+
+    /// Confines queries to the rows that match `row_filter`, and hides their work counts. No other operation applies
+    /// it, so the caller must refuse those.
+    pub fn with_row_filter(self, row_filter: Option<Arc<Filter>>) -> Self {
+        Self { row_filter, ..self }
+    }
+
+    pub fn get_row_filter(&self) -> Option<&Arc<Filter>> {
+        self.row_filter.as_ref()
     }
 
     /// Returns the scope of a client without a key.

@@ -158,6 +158,19 @@ async fn keyword_search_of_a_key_visits_one_segment_twice_and_counts_only_its_ro
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_scope_whose_filter_names_a_key_visits_only_the_segments_of_that_key() {
+    let deployment = start_deployment().await;
+    let scope = SCOPE.clone().with_row_filter(Some(select_key(7).into()));
+    let node = &deployment.nodes[1];
+    let (outcome, task_count) = deployment.count_tasks(node.count(&scope, None)).await;
+    assert_eq!((outcome.unwrap().count, task_count), (ROW_COUNT / 2 / KEY_COUNT, 1));
+    let request = SearchRequest { vector: create_vector(u64::MAX - 1), ..Default::default() };
+    let (outcome, task_count) = deployment.count_tasks(node.query(&scope, request)).await;
+    let ids = Vec::from_iter(outcome.unwrap().hits.into_iter().map(|hit| hit.id));
+    assert_eq!((ids, task_count), (search_ids(&deployment, &select_key(7)).await, 1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_row_whose_key_is_patched_is_found_under_its_new_key_before_and_after_the_flush() {
     let deployment = start_deployment().await;
     let moved_id = search_ids(&deployment, &select_key(7)).await.swap_remove(0);

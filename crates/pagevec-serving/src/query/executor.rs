@@ -7,7 +7,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagevec_error::{ErrorCode, Result};
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::Filter;
 use pagevec_storage::Priority;
 
 use super::admission::QueryPermit;
@@ -19,7 +20,7 @@ use super::version_reader::{BatchState, VersionReader};
 use crate::artifacts::Artifacts;
 use crate::cursor::Cursor;
 use crate::namespace::Namespace;
-use crate::request::{BatchOutcome, ReadRequest};
+use crate::request::{BatchOutcome, QueryStatistics, ReadRequest};
 use crate::scope::Scope;
 use crate::state::check_readable_namespace;
 use crate::versions::LoadedVersion;
@@ -57,6 +58,10 @@ impl QueryService {
         quota: &ReadQuota,
     ) -> Result<BatchOutcome> {
         permit.grow_to(batch.requests.len())?;
+        let row_filter = scope.get_row_filter();
+        let restricted_requests = row_filter
+            .map(|filter| Vec::from_iter(batch.requests.iter().map(|request| request.restrict_rows(filter))));
+        let batch = ReadBatch { requests: restricted_requests.as_deref().unwrap_or(batch.requests), ..batch };
         let account = self
             .cost_ledger
             .admit_query(permit.tenant_id, batch.requests)
@@ -65,12 +70,25 @@ impl QueryService {
             service: self,
             namespace: self.namespaces.open(scope.get_namespace())?,
             batch,
+            row_filter,
             quota,
         };
         record_query(&execution.namespace);
         let read = self.run_retained_read(|| execution.run_attempt(), || execution.is_version_retained());
         let read = pin!(read);
-        account.run_query(pin!(permit.run_query(read))).await
+        let result = account.run_query(pin!(permit.run_query(read))).await;
+        if row_filter.is_some() { withhold_work_counts(result, quota) } else { result }
+    }
+}
+
+/// The work and the memory of a query depend on the rows that are stored beside its matches.
+fn withhold_work_counts(result: Result<BatchOutcome>, quota: &ReadQuota) -> Result<BatchOutcome> {
+    match result {
+        Ok(outcome) => Ok(BatchOutcome { statistics: QueryStatistics::default(), ..outcome }),
+        Err(error) if quota.is_exceeded() => {
+            Err(Error::new(error.code, "the query needs more memory than this node has for it: divide it"))
+        }
+        Err(error) => Err(error),
     }
 }
 
@@ -78,6 +96,7 @@ struct Execution<'a> {
     service: &'a QueryService,
     namespace: Arc<Namespace>,
     batch: ReadBatch<'a>,
+    row_filter: Option<&'a Arc<Filter>>,
     quota: &'a ReadQuota,
 }
 
@@ -114,7 +133,9 @@ impl Execution<'_> {
     fn create_state(&self) -> BatchState {
         self.quota.release_charges();
         let artifacts = Artifacts::new(&self.service.store, &self.namespace.name, Priority::Query);
-        BatchState::new(artifacts, self.batch.requests, self.quota)
+        let mut state = BatchState::new(artifacts, self.batch.requests, self.quota);
+        state.row_filter = self.row_filter.cloned();
+        state
     }
 
     /// An attempt that has exceeded the quota with the records of two versions is repeated without the older one.

@@ -5,6 +5,7 @@ use std::task::Context;
 
 use futures::future::try_join_all;
 use pagevec_error::Result;
+use pagevec_index::Filter;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -26,6 +27,8 @@ type SearchKey = (usize, Option<PartialSearch>);
 pub(super) struct BatchState {
     artifacts: Artifacts,
     pub lookups: ReadSet,
+    /// The filter of the scope, which that of each request includes. No answer may depend on other rows.
+    pub row_filter: Option<Arc<Filter>>,
     searches: Mutex<FxHashMap<SearchKey, Arc<SearchState>>>,
     /// Whether the batch can have several searches, whose first read rounds are then merged.
     pub shares_rounds: bool,
@@ -40,7 +43,14 @@ impl BatchState {
             || requests
                 .iter()
                 .any(|request| matches!(request, ReadRequest::Search { group_limit: Some(_), .. }));
-        Self { artifacts, lookups, searches: Mutex::default(), shares_rounds, savings: Savings::default() }
+        Self {
+            artifacts,
+            lookups,
+            row_filter: None,
+            searches: Mutex::default(),
+            shares_rounds,
+            savings: Savings::default(),
+        }
     }
 
     pub fn open_search(&self, key: SearchKey) -> Arc<SearchState> {

@@ -6,14 +6,16 @@ use std::time::SystemTime;
 use anyhow::{Context, bail, ensure};
 use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, ORIGIN};
+use pagevec_index::Filter;
 use pagevec_node::Scope;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
 use super::actions::{Access, Action, Grant};
 use super::principal::Principal;
 use super::{ApiError, Code};
+use crate::wire::ExactJson;
 
 const MIN_KEY_LENGTH: usize = 16;
 
@@ -27,6 +29,13 @@ struct KeyEntry {
     actions: Option<Vec<String>>,
     namespace_prefixes: Option<Vec<String>>,
     expires_at: Option<String>,
+    /// A `null` is kept and refused: a template with a missing variable must not give access to all rows.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    filters: Option<ExactJson>,
+}
+
+fn deserialize_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<ExactJson>, D::Error> {
+    ExactJson::deserialize(deserializer).map(Some)
 }
 
 /// No error quotes a value other than the name, because it could be a misplaced key.
@@ -48,12 +57,36 @@ impl KeyEntry {
         }
     }
 
+    fn parse_filter(&self, grant: &Grant) -> anyhow::Result<Option<Arc<Filter>>> {
+        let Some(ExactJson(json)) = &self.filters else { return Ok(None) };
+        let is_read_only = match grant {
+            Grant::Access(access) => *access == Access::ReadOnly,
+            Grant::Actions(actions) => {
+                actions.iter().all(|action| matches!(action, Action::Query | Action::Metadata))
+            }
+        };
+        ensure!(
+            is_read_only,
+            "a key with filters needs the access read-only, or only the actions query and metadata"
+        );
+        let filter = Filter::from_json(json).ok().context(
+            r#"filters must have the syntax of a query's filters, such as ["matter", "Eq", "m7"]; a query with them shows the cause"#,
+        )?;
+        ensure!(
+            filter.check_has_condition().is_ok(),
+            "filters has no condition, or an empty list that admits every row"
+        );
+        Ok(Some(filter.into()))
+    }
+
     fn parse_key(self) -> anyhow::Result<ApiKey> {
         let expiry_time = self.expires_at.as_deref().map(humantime::parse_rfc3339).transpose();
         let expiry_time =
             expiry_time.context("expires_at must be a UTC time such as 2030-01-31T00:00:00Z")?;
+        let grant = self.parse_grant()?;
         let principal = Principal {
-            grant: self.parse_grant()?,
+            row_filter: self.parse_filter(&grant)?,
+            grant,
             name: self.name,
             namespace_prefixes: self.namespace_prefixes.unwrap_or_else(|| vec![String::new()]),
         };
@@ -99,7 +132,7 @@ impl ApiKeys {
             }
             anyhow::anyhow!(
                 "line {}, column {}: expected an array of objects with name, key, either access (\"read-only\", \
-                 \"read-write\" or \"admin\") or an array of actions, and optional namespace_prefixes and expires_at",
+                 \"read-write\" or \"admin\") or an array of actions, and optional namespace_prefixes, filters and expires_at",
                 error.line(),
                 error.column()
             )
@@ -188,6 +221,12 @@ mod tests {
             (r#""actions": ["query", "secret"]"#, "actions[1] must be one of `query`, `metadata`"),
             (r#""actions": ["query"], "expires_at": "secret""#, "expires_at must be a UTC time"),
             (r#""actions": ["query"], "expires_at": "2030-01-31T00:00:00+02:00""#, "must be a UTC time"),
+            (r#""access": "read-write", "filters": ["id", "Eq", 1]"#, "needs the access read-only"),
+            (r#""actions": ["query", "patch"], "filters": ["id", "Eq", 1]"#, "only the actions query"),
+            (r#""actions": ["query"], "filters": null"#, "filters must have the syntax"),
+            (r#""actions": ["query"], "filters": "secret""#, "filters must have the syntax"),
+            (r#""actions": ["query"], "filters": ["And", []]"#, "filters has no condition"),
+            (r#""actions": ["query"], "filters": ["matter", "NotIn", []]"#, "filters has no condition"),
         ] {
             let message =
                 describe_error(&format!(r#"[{{"name": "a", "key": "secret-0123456789abcdef", {fields}}}]"#));

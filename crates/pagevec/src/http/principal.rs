@@ -1,5 +1,8 @@
 //! The permissions of an authenticated client.
 
+use std::sync::Arc;
+
+use pagevec_index::Filter;
 use pagevec_node::Scope;
 
 use super::actions::{Access, Action, Grant};
@@ -11,6 +14,8 @@ pub struct Principal {
     pub(super) name: String,
     pub(super) grant: Grant,
     pub(super) namespace_prefixes: Vec<String>,
+    /// The rows that the key may read, in each of its namespaces.
+    pub(super) row_filter: Option<Arc<Filter>>,
 }
 
 impl Principal {
@@ -19,6 +24,7 @@ impl Principal {
             name: name.to_owned(),
             grant: Grant::Access(Access::Admin),
             namespace_prefixes: vec![String::new()],
+            row_filter: None,
         }
     }
 
@@ -55,6 +61,15 @@ impl Principal {
         Err(self.create_denial("has namespace_prefixes; this route needs a key without"))
     }
 
+    /// Fails if the key may read only some rows.
+    pub(super) fn require_all_rows(&self) -> Result<(), ApiError> {
+        if self.row_filter.is_none() {
+            return Ok(());
+        }
+        Err(self
+            .create_denial("has filters, so it is read-only, and may only query, warm and list namespaces"))
+    }
+
     /// Fails unless the key has at least one of `actions`.
     pub fn require_any_action(&self, actions: &[Action]) -> Result<(), ApiError> {
         if actions.iter().any(|&action| self.grant.includes_action(action)) {
@@ -73,7 +88,7 @@ impl Principal {
             return Err(self.create_denial(&format!("does not cover namespace {namespace:?}")));
         }
         self.require_any_action(actions)?;
-        Ok(Scope::new(&self.name, namespace))
+        Ok(Scope::new(&self.name, namespace).with_row_filter(self.row_filter.clone()))
     }
 }
 

@@ -6,8 +6,9 @@ use axum::extract::rejection::RawPathParamsRejection;
 use axum::extract::{RawPathParams, Request, State};
 use axum::handler::Handler;
 use axum::middleware::{self, Next};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, MethodRouter, on};
+use pagevec_node::ErrorCode;
 
 use super::actions::Action;
 use super::audit::audit_request;
@@ -15,10 +16,10 @@ use super::extractors::find_namespace;
 use super::guards::refuse_ignored_input;
 use super::idempotency::report_failed_retry;
 use super::principal::Principal;
-use super::{ApiError, ApiState};
+use super::{ApiError, ApiState, Code};
 
 /// One method of one path. A key needs one of the route's actions, and must cover the `{namespace}` of the path. If the
-/// path has none, it must cover all namespaces.
+/// path has none, it must cover all namespaces. A key with `filters` is refused.
 pub struct Route {
     pub path: &'static str,
     handler: MethodRouter<ApiState>,
@@ -31,6 +32,7 @@ struct Policy {
     actions: &'static [Action],
     is_public: bool,
     allows_prefixed_keys: bool,
+    allows_filtered_keys: bool,
     change_operation: Option<&'static str>,
 }
 
@@ -58,6 +60,12 @@ impl Route {
     /// Admits keys with `namespace_prefixes` to a path without `{namespace}`. The handler must apply them.
     pub fn allow_prefixed_keys(mut self) -> Self {
         self.policy.allows_prefixed_keys = true;
+        self
+    }
+
+    /// Admits keys with `filters`. The response must not depend on a row outside the filter of the scope.
+    pub fn allow_filtered_keys(mut self) -> Self {
+        self.policy.allows_filtered_keys = true;
         self
     }
 
@@ -101,6 +109,27 @@ async fn authorize_request(
         }
         principal.require_any_action(policy.actions)?;
     }
+    if !policy.allows_filtered_keys {
+        principal.require_all_rows()?;
+    }
+    let has_filter = principal.row_filter.is_some();
     request.extensions_mut().insert(principal);
-    Ok(next.run(request).await)
+    let response = next.run(request).await;
+    Ok(if has_filter { withhold_error_details(response) } else { response })
+}
+
+/// Replaces a message that can describe stored data, such as the sizes and the number of runs. The log keeps it.
+fn withhold_error_details(response: Response) -> Response {
+    use ErrorCode::{InvalidInput, NamespaceNotFound, SnapshotNotFound};
+    let (parts, body) = response.into_parts();
+    let Some(ApiError { code: code @ Code::Node(node_code), .. }) = parts.extensions.get() else {
+        return Response::from_parts(parts, body);
+    };
+    let message = match node_code {
+        InvalidInput | NamespaceNotFound | SnapshotNotFound => return Response::from_parts(parts, body),
+        ErrorCode::Conflict => "a text index that the query needs is incomplete in this version",
+        _ => "the request has failed; a key with filters gets no details, which the node logs",
+    };
+    let body = ApiError::new(*code, message).into_response().into_body();
+    Response::from_parts(parts, body)
 }

@@ -248,6 +248,13 @@ impl QueryResponse {
         Self { result, index_version, performance, billing }
     }
 
+    /// Sets all times in `performance` to zero.
+    pub fn clear_durations(&mut self) {
+        self.performance.query_execution_ms = 0;
+        self.performance.server_total_ms = 0;
+        self.performance.stage_ms = StageMilliseconds(Default::default());
+    }
+
     /// Returns the size of the returned data, a lower bound on the size of the JSON.
     pub fn get_logical_bytes(&self) -> usize {
         self.billing.billable_logical_bytes_returned

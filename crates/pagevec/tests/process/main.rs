@@ -6,6 +6,7 @@ mod bulk;
 mod commands;
 mod deployment;
 mod erasure;
+mod filtered_keys;
 mod gateways;
 mod guards;
 mod head_recovery;

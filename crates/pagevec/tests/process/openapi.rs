@@ -73,15 +73,20 @@ async fn each_route_has_the_documented_methods_and_access() {
 }
 
 #[tokio::test]
-async fn each_route_admits_exactly_the_documented_actions() {
+async fn each_route_admits_exactly_the_documented_actions_and_filtered_keys() {
     let actions = "query metadata metrics upsert patch delete schema import export create_snapshot delete_namespace \
                    release_snapshot restore_snapshot purge admin";
     let entries = actions.split(' ').map(|action| create_entry(action, json!({"actions": [action]})));
-    let node = KeyedNode::start(entries.collect(), &[]).await;
+    let filtered_entry = create_entry("filtered", json!({"access": "read-only", "filters": ["id", "Eq", 1]}));
+    let node = KeyedNode::start(entries.chain([filtered_entry]).collect(), &[]).await;
     for (template, operations) in load_paths() {
         let operations = operations.as_object().unwrap().iter();
         for (method, operation) in operations.filter(|(_, operation)| operation["x-access"].is_string()) {
             let method: Method = method.to_uppercase().parse().unwrap();
+            let request =
+                node.create_client("filtered").create_request(method.clone(), &create_path(&template));
+            let admits_filters = operation["x-access"] == "public" || operation["x-filtered-keys"] == true;
+            assert_eq!(Reply::receive(request).await.status != 403, admits_filters, "{method} {template}");
             for action in actions.split(' ') {
                 let request =
                     node.create_client(action).create_request(method.clone(), &create_path(&template));

@@ -40,7 +40,15 @@ impl VersionReader<'_> {
         request.group_limit.iter().try_for_each(|limit| limit.get_types(schema).map(drop))?;
 
         let _guard = state.lookups.lock_stage().await;
-        let statistics_filter = filter.as_ref().and_then(|filter| select_partition_keys(schema, filter));
+        let own_filter = match &filter {
+            // `ReadRequest::restrict_rows` has appended the filter of the scope.
+            Some(Filter::And(operands)) if state.row_filter.is_some() => operands.first(),
+            filter => filter.as_ref(),
+        };
+        let partition_filter = own_filter.and_then(|filter| select_partition_keys(schema, filter));
+        let mut row_filter = state.row_filter.as_deref().cloned();
+        row_filter.iter_mut().try_for_each(|filter| schema.conform_filter(filter))?;
+        let statistics_filter = combine_filters([partition_filter, row_filter]);
         let mut search = TextSearch::new(self, ranking, version.select_runs(statistics_filter.as_ref()));
         search.compute_weights(statistics_filter).await?;
         let filter = page.restrict_filter(filter);

@@ -73,7 +73,13 @@ async fn answer_query(
     let filters = query.requests.iter().filter_map(ReadRequest::get_filter);
     let filter_bytes: usize = filters.map(Filter::get_memory_bytes).sum();
     let cursor_bytes: usize = query.cursors.iter().flatten().map(Cursor::get_memory_bytes).sum();
-    body_reservation.wait_for_growth(FILTER_COPY_COUNT * (filter_bytes + cursor_bytes)).await?;
+    // The executor copies each filter, to add that of the key.
+    let restricted_bytes = scope.get_row_filter().map_or(0, |filter| {
+        filter_bytes + FILTER_COPY_COUNT * query.requests.len() * filter.get_memory_bytes()
+    });
+    body_reservation
+        .wait_for_growth(FILTER_COPY_COUNT * (filter_bytes + cursor_bytes) + restricted_bytes)
+        .await?;
     let resources = QueryResources::new(permit, body_reservation)
         .reserve_rows(state, scope, row_count, dimension)
         .await?;
@@ -123,8 +129,11 @@ async fn answer_query(
     let row_bytes = result.sum_bytes(WireRows::estimate_memory_bytes);
     let reservation = quota.take_reservation(row_bytes);
     drop(quota);
-    let response =
+    let mut response =
         QueryResponse::new(result, version, statistics, execution_start_time.elapsed(), start_time.elapsed());
+    if scope.get_row_filter().is_some() {
+        response.clear_durations();
+    }
     Ok((response, reservation))
 }
 
