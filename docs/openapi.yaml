@@ -5,7 +5,7 @@ info:
   description: >-
     Nearest-neighbor search over object storage, with a subset of turbopuffer's v2 API. docs/api.md is the manual.
     `x-access` is the least access that an operation needs on a node with API keys. A key with `actions` needs one of `x-actions`.
-    A key with `filters` gets 403 unless the operation has `x-filtered-keys`.
+    A key with `filters` gets 403 unless the operation has `x-filtered-keys`. Audit records quote the header `X-Forwarded-User`.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers: [{url: "http://127.0.0.1:7700"}]
 security: [{bearer: []}]
@@ -786,7 +786,7 @@ components:
                   invalid_input, malformed_json, wrong_json_type, unsupported, unauthorized, forbidden,
                   namespace_not_found, job_not_found, snapshot_not_found, conflict, route_not_found, method_not_allowed, request_timeout,
                   repeated_import, part_mismatch, body_too_large, overloaded, write_backlog, store_throttled, store_unavailable, node_unreachable,
-                  deadline_exceeded, version_retired, head_lost, unsupported_format, not_ready,
+                  deadline_exceeded, version_retired, head_lost, unsupported_format, not_ready, audit_unavailable,
                   outcome_unknown, corrupt_data, internal,
                 ]
 

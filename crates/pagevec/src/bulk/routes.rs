@@ -45,10 +45,10 @@ pub fn list_routes() -> Vec<Route> {
         Route::delete("/v1/namespaces/{namespace}/exports/{job_id}", &[Export], finish_export)
             .audit_change("finish_export"),
         Route::get("/v1/namespaces/{namespace}/exports/{job_id}/parts/{part_index}", &[Query, Export], get_export_part)
-            .audit_change("get_export_part"),
+            .audit_export("get_export_part"),
         Route::post("/v1/namespaces/{namespace}/exports/{job_id}/selection", &[Query, Export], describe_selection),
         Route::post("/v1/namespaces/{namespace}/exports/{job_id}/selection/parts/{part_index}", &[Query, Export], get_selection_part)
-            .audit_change("get_export_part"),
+            .audit_export("get_export_part"),
     ]
 }
 
@@ -423,6 +423,7 @@ async fn get_selection_part(
         }
         Ok((selection.parse_selection(since_version)?, side, output, row_indexes))
     };
+    let parse_body = AuditSubject::from_request(&request).wrap_parser(parse_body);
     let ((selection, side, output, row_indexes), _body_reservation) =
         state.read_body(request).await?.parse(parse_body).await?;
     let part = PartId { side, index: part_index };

@@ -1,6 +1,7 @@
 //! The command line.
 
 mod allocator;
+mod audit;
 mod credentials;
 mod demo;
 mod dev;

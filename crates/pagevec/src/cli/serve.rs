@@ -20,6 +20,7 @@ pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
     arguments.log.install_subscriber()?;
     let Credentials { keys, tls } = arguments.credentials.watch_credentials()?;
     network.check_exposure(&keys.borrow())?;
+    let audit_log = arguments.audit.open_audit_log()?;
     let store_config = arguments.store.create_store_config()?;
     let mirror_config = arguments.store.create_mirror_config()?;
     let metrics = http::install_metrics_recorder()?;
@@ -69,6 +70,7 @@ pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
         node: node.clone(),
         bucket_id: node.compute_bucket_id(&format!("{:?}", (&store_config.endpoint, &store_config.url))),
         keys,
+        audit_log,
         requires_idempotency_key: requests.require_idempotency_key,
         query_body_reader: body_reader.with_separate_permits(),
         body_reader,

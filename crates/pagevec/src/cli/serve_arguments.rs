@@ -10,6 +10,7 @@ use pagevec_cluster::Role;
 use pagevec_node::{IndexerConfig, Limits, NodeConfig, ProcessUsage};
 use pagevec_storage::{Credentials, S3Settings, StoreConfig};
 
+use super::audit::AuditArguments;
 use super::credentials::CredentialArguments;
 use super::process::LogArguments;
 use crate::http::ApiKeys;
@@ -52,6 +53,8 @@ pub struct ServeArguments {
     index: IndexArguments,
     #[command(flatten)]
     pub log: LogArguments,
+    #[command(flatten)]
+    pub audit: AuditArguments,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]

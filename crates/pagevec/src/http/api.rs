@@ -8,7 +8,7 @@ use pagevec_node::Node;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::{ApiError, ApiKeys, BodyReader, CodecPool, QueryObserver, RequestBody};
+use super::{ApiError, ApiKeys, AuditLog, BodyReader, CodecPool, QueryObserver, RequestBody};
 
 /// The state that every route receives.
 pub type ApiState = Arc<Api>;
@@ -19,6 +19,8 @@ pub struct Api {
     /// Equal for the nodes that reach one bucket at one location, also after a restart.
     pub bucket_id: String,
     pub keys: watch::Receiver<ApiKeys>,
+    /// Set with `--audit-level`.
+    pub audit_log: Option<Arc<AuditLog>>,
     pub requires_idempotency_key: bool,
     pub body_reader: BodyReader,
     /// Separate, so that slow uploads of writes cannot delay queries.

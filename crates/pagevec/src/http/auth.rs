@@ -1,7 +1,6 @@
 //! The keys file, and the authentication of bearer keys.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use axum::http::HeaderMap;
@@ -87,10 +86,11 @@ impl KeyEntry {
         let principal = Principal {
             row_filter: self.parse_filter(&grant)?,
             grant,
+            expiry_time,
             name: self.name,
             namespace_prefixes: self.namespace_prefixes.unwrap_or_else(|| vec![String::new()]),
         };
-        ApiKey::new(&self.key, principal, expiry_time)
+        ApiKey::new(&self.key, principal)
     }
 }
 
@@ -98,16 +98,15 @@ struct ApiKey {
     /// SHA-256 digests have one length, so comparing them reveals neither a key's bytes nor its length.
     digest: [u8; 32],
     principal: Arc<Principal>,
-    expiry_time: Option<SystemTime>,
 }
 
 impl ApiKey {
-    fn new(key: &str, principal: Principal, expiry_time: Option<SystemTime>) -> anyhow::Result<Self> {
+    fn new(key: &str, principal: Principal) -> anyhow::Result<Self> {
         ensure!(
             key.len() >= MIN_KEY_LENGTH && key.bytes().all(|byte| byte.is_ascii_graphic()),
             "an API key must have at least {MIN_KEY_LENGTH} printable ASCII characters and no spaces"
         );
-        Ok(Self { digest: Sha256::digest(key).into(), principal: Arc::new(principal), expiry_time })
+        Ok(Self { digest: Sha256::digest(key).into(), principal: Arc::new(principal) })
     }
 }
 
@@ -120,7 +119,7 @@ pub struct ApiKeys {
 impl ApiKeys {
     /// Adds an admin key for all namespaces.
     pub fn add_unrestricted_key(&mut self, key: &str) -> anyhow::Result<()> {
-        self.add_key(ApiKey::new(key, Principal::new_unrestricted("api-key"), None)?)
+        self.add_key(ApiKey::new(key, Principal::new_unrestricted("api-key"))?)
     }
 
     /// Adds the keys of a keys file, which has at least one.
@@ -179,13 +178,11 @@ impl ApiKeys {
                 matched = Some(key);
             }
         }
-        let ApiKey { principal, expiry_time, .. } =
-            matched.ok_or_else(|| ApiError::new(Code::Unauthorized, "the API key is not valid"))?;
+        // An earlier attempt can have preceded a reload.
+        let create_error =
+            || ApiError::new(Code::Unauthorized, "the API key is not valid").restrict_to_attempt();
+        let principal = &matched.ok_or_else(create_error)?.principal;
         tracing::Span::current().record("key", principal.get_name());
-        if let Some(time) = expiry_time.filter(|&time| time <= SystemTime::now()) {
-            let message = format!("key {:?} expired at {}", principal.name, humantime::format_rfc3339(time));
-            return Err(ApiError::new(Code::Unauthorized, message));
-        }
         Ok(principal.clone())
     }
 }

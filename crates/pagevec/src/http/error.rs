@@ -27,6 +27,7 @@ pub enum Code {
     RequestTimeout,
     BodyTooLarge,
     NotReady,
+    AuditUnavailable,
 }
 
 impl Code {
@@ -42,6 +43,7 @@ impl Code {
             Self::RequestTimeout => ("request_timeout", StatusCode::REQUEST_TIMEOUT),
             Self::BodyTooLarge => ("body_too_large", StatusCode::PAYLOAD_TOO_LARGE),
             Self::NotReady => ("not_ready", StatusCode::SERVICE_UNAVAILABLE),
+            Self::AuditUnavailable => ("audit_unavailable", StatusCode::SERVICE_UNAVAILABLE),
             Self::Node(code) => match code {
                 ErrorCode::InvalidInput => ("invalid_input", StatusCode::BAD_REQUEST),
                 ErrorCode::NamespaceNotFound => ("namespace_not_found", StatusCode::NOT_FOUND),

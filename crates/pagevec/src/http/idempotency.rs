@@ -90,8 +90,7 @@ pub async fn report_failed_retry(
     // The transport of the asynchronous Python SDK repeats a `DELETE` by itself, without the mark.
     let may_lack_mark = method == Method::DELETE
         && request.headers().get("x-stainless-async").is_some_and(|value| value != "false");
-    let is_retried_mutation =
-        attempt.is_ok_and(|attempt| attempt.0.is_retry || may_lack_mark) && method != Method::GET;
+    let is_retried_mutation = attempt.is_ok_and(|attempt| attempt.0.is_retry || may_lack_mark);
     let response = next.run(request).await;
     match response.extensions().get::<ApiError>() {
         Some(error) if is_retried_mutation && error.is_specific_to_attempt() => {

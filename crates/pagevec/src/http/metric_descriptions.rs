@@ -2,6 +2,10 @@
 
 /// Prometheus computes a rate from two samples, so these are served as zero before their first event.
 const COUNTERS: &[(&str, &str)] = &[
+    (
+        "pagevec_audit_records_dropped_total",
+        "Refused requests without a record, as the audit log was unavailable",
+    ),
     ("pagevec_built_rows_total", "Rows written into runs, including by compaction"),
     ("pagevec_collected_objects_total", "Objects deleted by garbage collection"),
     ("pagevec_head_calls_served_total", "Version checks answered for other nodes"),

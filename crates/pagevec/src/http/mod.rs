@@ -26,7 +26,7 @@ mod telemetry;
 
 pub use actions::Action;
 pub use api::{Api, ApiState};
-pub use audit::{AuditDetails, AuditSubject};
+pub use audit::{AuditDetails, AuditLevel, AuditLog, AuditSubject};
 pub use auth::ApiKeys;
 pub use body::{BodyReader, RequestBody};
 pub use codec_pool::CodecPool;

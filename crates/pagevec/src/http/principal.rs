@@ -1,6 +1,7 @@
 //! The permissions of an authenticated client.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use pagevec_index::Filter;
 use pagevec_node::Scope;
@@ -16,6 +17,7 @@ pub struct Principal {
     pub(super) namespace_prefixes: Vec<String>,
     /// The rows that the key may read, in each of its namespaces.
     pub(super) row_filter: Option<Arc<Filter>>,
+    pub(super) expiry_time: Option<SystemTime>,
 }
 
 impl Principal {
@@ -25,6 +27,7 @@ impl Principal {
             grant: Grant::Access(Access::Admin),
             namespace_prefixes: vec![String::new()],
             row_filter: None,
+            expiry_time: None,
         }
     }
 
@@ -49,8 +52,18 @@ impl Principal {
         prefixes
     }
 
+    /// An earlier attempt of the request can have preceded the expiry or a reload.
+    fn create_error(&self, code: Code, cause: &str) -> ApiError {
+        ApiError::new(code, format!("key {:?} {cause}", self.name)).restrict_to_attempt()
+    }
+
     fn create_denial(&self, cause: &str) -> ApiError {
-        ApiError::new(Code::Forbidden, format!("key {:?} {cause}", self.name))
+        self.create_error(Code::Forbidden, cause)
+    }
+
+    pub(super) fn check_expiry(&self) -> Result<(), ApiError> {
+        let Some(time) = self.expiry_time.filter(|&time| time <= SystemTime::now()) else { return Ok(()) };
+        Err(self.create_error(Code::Unauthorized, &format!("expired at {}", humantime::format_rfc3339(time))))
     }
 
     /// Fails unless the key covers every namespace.

@@ -11,7 +11,7 @@ use axum::routing::{MethodFilter, MethodRouter, on};
 use pagevec_node::ErrorCode;
 
 use super::actions::Action;
-use super::audit::audit_request;
+use super::audit::{AuditPolicy, AuditSubject, admit_audited_request, audit_request};
 use super::extractors::find_namespace;
 use super::guards::refuse_ignored_input;
 use super::idempotency::report_failed_retry;
@@ -33,7 +33,7 @@ struct Policy {
     is_public: bool,
     allows_prefixed_keys: bool,
     allows_filtered_keys: bool,
-    change_operation: Option<&'static str>,
+    audit: AuditPolicy,
 }
 
 macro_rules! define_constructors {
@@ -69,25 +69,41 @@ impl Route {
         self
     }
 
-    /// Marks a route that changes, pins or exports rows. It has an audit line with `operation` at every audit level.
+    /// Marks a route that changes or pins rows. It is audited as `operation`, also without an audit level.
     pub fn audit_change(mut self, operation: &'static str) -> Self {
-        self.policy.change_operation = Some(operation);
+        self.policy.audit = AuditPolicy::Change(operation);
+        self
+    }
+
+    /// Like [`Self::audit_change`], for a route that only returns rows in bulk.
+    pub fn audit_export(mut self, operation: &'static str) -> Self {
+        self.policy.audit = AuditPolicy::Export(operation);
+        self
+    }
+
+    /// Marks a route that searches rows. It is audited as `operation` only with an audit level.
+    pub fn audit_read(mut self, operation: &'static str) -> Self {
+        self.policy.audit = AuditPolicy::Read(operation);
         self
     }
 
     /// Returns the handler within its middleware. The last layer sees a request first.
     pub(super) fn into_method_router(self, state: &ApiState) -> MethodRouter<ApiState> {
         let Self { mut handler, policy, .. } = self;
-        if let Some(operation) = policy.change_operation {
-            handler = handler
-                .route_layer(middleware::from_fn_with_state(state.clone(), report_failed_retry))
-                .route_layer(middleware::from_fn_with_state(operation, audit_request));
+        if policy.audit.get_operation().is_some() {
+            handler =
+                handler.route_layer(middleware::map_request_with_state(state.clone(), admit_audited_request));
         }
         handler = handler.route_layer(middleware::map_request(refuse_ignored_input));
         if policy.is_public {
             return handler;
         }
-        handler.route_layer(middleware::from_fn_with_state((state.clone(), policy), authorize_request))
+        handler =
+            handler.route_layer(middleware::from_fn_with_state((state.clone(), policy), authorize_request));
+        if matches!(policy.audit, AuditPolicy::Change(_)) {
+            handler = handler.route_layer(middleware::from_fn_with_state(state.clone(), report_failed_retry));
+        }
+        handler.route_layer(middleware::from_fn_with_state((state.clone(), policy.audit), audit_request))
     }
 }
 
@@ -99,6 +115,8 @@ async fn authorize_request(
     next: Next,
 ) -> Result<Response, ApiError> {
     let principal: Arc<Principal> = state.keys.borrow().authenticate_request(request.headers())?;
+    AuditSubject::from_request(&request).principal.get_or_init(|| principal.clone());
+    principal.check_expiry()?;
     let parameters = parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
     if let Some(namespace) = find_namespace(&parameters) {
         pagevec_node::check_namespace_name(namespace).map_err(|error| ApiError::invalid(error.message))?;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context as _;
 use axum::Router;
+use axum::extract::ConnectInfo;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
@@ -75,26 +76,30 @@ pub async fn serve_connections(
     let buffer_limits = BufferLimits::default();
     let accept = async {
         while let Ok(permit) = permits.clone().acquire_owned().await {
-            let stream = match listener.accept().await.and_then(|(stream, _)| configure_stream(stream)) {
-                Ok(stream) => stream,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                    continue;
-                }
-            };
+            let accepted = listener.accept().await;
+            let (stream, address) =
+                match accepted.and_then(|(stream, address)| Ok((configure_stream(stream)?, address))) {
+                    Ok(connection) => connection,
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a connection");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                        continue;
+                    }
+                };
             let tls = tls.borrow().clone();
             let router = router.clone();
             let watcher = connections.watcher();
             let buffer = BufferAccount::new(buffer_limits.clone());
             tokio::spawn(async move {
                 let _permit = permit;
-                let Some(tls) = tls else { return serve_connection(stream, router, watcher, buffer).await };
+                let Some(tls) = tls else {
+                    return serve_connection(stream, address, router, watcher, buffer).await;
+                };
                 match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream))
                     .await
                     .unwrap_or_else(|error| Err(error.into()))
                 {
-                    Ok(stream) => serve_connection(stream, router, watcher, buffer).await,
+                    Ok(stream) => serve_connection(stream, address, router, watcher, buffer).await,
                     Err(error) => tracing::debug!(%error, "TLS handshake failed"),
                 }
             });
@@ -120,12 +125,14 @@ fn configure_stream(stream: TcpStream) -> std::io::Result<TcpStream> {
 
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    client_address: SocketAddr,
     router: Router,
     watcher: Watcher,
     buffer: Arc<BufferAccount>,
 ) {
     let (router, stream) = (TowerToHyperService::new(router), buffer.count_received_bytes(stream));
-    let service = hyper::service::service_fn(move |request: hyper::Request<Incoming>| {
+    let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
+        request.extensions_mut().insert(ConnectInfo(client_address));
         let should_close = !buffer.allows_keep_alive(request.body().size_hint().upper());
         let wrap_body =
             |body: Incoming| DiscardOnDrop((!body.is_end_stream()).then(|| (body, buffer.get_body_token())));

@@ -23,6 +23,10 @@ const DURATION_BUCKETS: [f64; 17] =
 
 static FAILURE_LOG_LIMITER: LogLimiter = LogLimiter::new();
 
+/// The id that the client has sent, or a generated one.
+#[derive(Clone)]
+pub struct RequestId(pub HeaderValue);
+
 /// Installs the process-wide metrics recorder. Call it before the node starts, which registers its metrics.
 pub fn install_metrics_recorder() -> anyhow::Result<PrometheusHandle> {
     let handle = PrometheusBuilder::new()
@@ -40,13 +44,14 @@ pub fn install_metrics_recorder() -> anyhow::Result<PrometheusHandle> {
 }
 
 /// Middleware that gives each request an id and a log span, and records its outcome.
-pub async fn observe_request(request: Request, next: Next) -> Response {
+pub async fn observe_request(mut request: Request, next: Next) -> Response {
     let start_time = Instant::now();
     let client_id = request.headers().get(REQUEST_ID).filter(|id| !id.is_empty()).cloned();
     let header_value = client_id.unwrap_or_else(|| {
         HeaderValue::try_from(format!("{:016x}", rand::random::<u64>()))
             .expect("hexadecimal digits are valid")
     });
+    request.extensions_mut().insert(RequestId(header_value.clone()));
     let logged_bytes = &header_value.as_bytes()[..header_value.len().min(MAX_LOGGED_REQUEST_ID_BYTES)];
     let request_id = &*String::from_utf8_lossy(logged_bytes);
     // Labels come from fixed sets, never from the client's text.

@@ -25,7 +25,7 @@ pub use json::{ExactJson, parse_json};
 pub use parsed_size::estimate_parsed_bytes;
 pub use query::{ParsedQuery, Projection, ResultFormat, check_row_count, parse_filter, parse_query};
 pub use recall::{ParsedRecall, parse_recall};
-pub use response::{JsonPiece, QueryResponse, QueryResult, WireRows};
+pub use response::{JsonPiece, QueryResponse, QueryResult, ResultSummary, WireRows};
 pub use stages::convert_to_milliseconds;
 pub use status::{FailedNamespace, MemberStatus, NamespaceStatus, NodeList, Status};
 pub use upserts::UpsertRows;

@@ -48,6 +48,14 @@ impl WireRows {
         Self { rows: rows.into_iter().map(Into::into).collect(), projection: Arc::new(projection) }
     }
 
+    pub fn count_rows(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn summarize_rows(&self) -> ResultSummary<'_> {
+        ResultSummary::Ids(self)
+    }
+
     /// Returns the size of the returned ids, vectors and attributes.
     pub fn compute_logical_bytes(&self) -> usize {
         self.sum_field_bytes(|name| self.projection.includes_field(name))
@@ -133,6 +141,20 @@ pub enum QueryResult {
     },
 }
 
+/// A [`QueryResult`] with only the id of each row.
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ResultSummary<'a> {
+    Ids(#[serde(serialize_with = "serialize_ids")] &'a WireRows),
+    Aggregations(&'a BTreeMap<String, u64>),
+    AggregationGroups(&'a WireGroups),
+    Results(Vec<ResultSummary<'a>>),
+}
+
+fn serialize_ids<S: Serializer>(rows: &WireRows, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(rows.rows.iter().map(|row| row.id.to_json()))
+}
+
 impl QueryResult {
     pub fn new(
         result: ReadResult,
@@ -169,6 +191,26 @@ impl QueryResult {
         };
         let rows = fusion.fuse_lists(results.into_iter().map(project_rows));
         Self::Rows { rows: WireRows::new(rows, Projection::include_all(vector_encoding)), next_cursor: None }
+    }
+
+    /// Returns the number of rows in all lists. Groups are not rows.
+    pub fn count_rows(&self) -> usize {
+        match self {
+            Self::Rows { rows, .. } => rows.count_rows(),
+            Self::Aggregations(_) | Self::AggregationGroups(_) => 0,
+            Self::Results(results) => results.iter().map(Self::count_rows).sum(),
+        }
+    }
+
+    pub fn summarize_result(&self) -> ResultSummary<'_> {
+        match self {
+            Self::Rows { rows, .. } => rows.summarize_rows(),
+            Self::Aggregations(counts) => ResultSummary::Aggregations(counts),
+            Self::AggregationGroups(groups) => ResultSummary::AggregationGroups(groups),
+            Self::Results(results) => {
+                ResultSummary::Results(results.iter().map(Self::summarize_result).collect())
+            }
+        }
     }
 
     /// Returns the size of the result, given that of each list of rows.
@@ -246,6 +288,10 @@ impl QueryResponse {
             billable_logical_bytes_returned: result.sum_bytes(WireRows::compute_logical_bytes),
         };
         Self { result, index_version, performance, billing }
+    }
+
+    pub fn get_result(&self) -> &QueryResult {
+        &self.result
     }
 
     /// Sets all times in `performance` to zero.

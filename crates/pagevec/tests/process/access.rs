@@ -218,6 +218,13 @@ async fn sighup_reloads_the_keys_unless_the_file_is_invalid() {
         list_namespaces("old").await.expect_success();
         list_namespaces("new").await.expect_error(401, "unauthorized", "not valid");
     }
+    // An earlier attempt of a retried write can have preceded the expiry.
+    let retry = node.create_client("expired").create_request(Method::DELETE, "/v2/namespaces/docs");
+    Reply::receive(retry.header("x-stainless-retry-count", "1")).await.expect_error(
+        401,
+        "outcome_unknown",
+        "expired",
+    );
     node.reload_keys(json!([create_reader("new", Some("2999-01-01T00:00:00Z"))]));
     wait_until("the new key is valid", async || list_namespaces("new").await.status == 200).await;
     list_namespaces("old").await.expect_error(401, "unauthorized", "not valid");

@@ -71,10 +71,12 @@ async fn send_query(client: &Api, namespace: &str, query: &Json) -> (u16, Json) 
     let path = format!("{namespace}/query");
     let Reply { status, mut body, .. } = client.post_body(&path, query).await;
     body.as_object_mut().unwrap().remove("index_version");
-    if let Some(cursor) = body.get_mut("next_cursor").filter(|_| query["offset"].is_null()) {
+    if let Some(cursor) = body.get_mut("next_cursor") {
         let mut query = query.clone();
         query["cursor"] = cursor.take();
-        *cursor = client.post_body(&path, query).await.expect_success()["rows"].take();
+        if query["offset"].is_null() {
+            *cursor = client.post_body(&path, query).await.expect_success()["rows"].take();
+        }
     }
     for result in body.get_mut("results").and_then(Json::as_array_mut).into_iter().flatten() {
         result.as_object_mut().unwrap().remove("next_cursor");

@@ -2,6 +2,7 @@
 
 mod access;
 mod audit;
+mod audit_records;
 mod bulk;
 mod commands;
 mod deployment;

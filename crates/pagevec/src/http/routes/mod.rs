@@ -26,7 +26,8 @@ fn list_routes(state: &ApiState) -> Vec<Route> {
             .audit_change("write"),
         Route::delete("/v2/namespaces/{namespace}", &[DeleteNamespace], retention::delete_namespace)
             .audit_change("delete_namespace"),
-        Route::post("/v2/namespaces/{namespace}/query", &[Query], query_namespace).allow_filtered_keys(),
+        Route::post("/v2/namespaces/{namespace}/query", &[Query], query_namespace)
+            .allow_filtered_keys().audit_read("query"),
         Route::get("/v2/namespaces/{namespace}/metadata", &[Metadata, Import], namespaces::get_metadata),
         Route::get("/v1/namespaces", &[Metadata], namespaces::list_namespaces).allow_prefixed_keys().allow_filtered_keys(),
         Route::get("/v1/namespaces/{namespace}/metadata", &[Metadata, Import], namespaces::get_metadata),
@@ -37,7 +38,8 @@ fn list_routes(state: &ApiState) -> Vec<Route> {
         Route::get("/v1/namespaces/{namespace}/versions", &[Metadata], namespaces::list_versions),
         Route::get("/v1/namespaces/{namespace}/hint_cache_warm", &[Query], namespaces::warm_namespace)
             .allow_filtered_keys(),
-        Route::post("/v1/namespaces/{namespace}/_debug/recall", &[Query], query::measure_recall),
+        Route::post("/v1/namespaces/{namespace}/_debug/recall", &[Query], query::measure_recall)
+            .audit_read("measure_recall"),
         Route::get("/v1/namespaces/{namespace}/snapshots", &[Metadata, Export], retention::list_snapshots),
         Route::post("/v1/namespaces/{namespace}/snapshots", &[CreateSnapshot], retention::create_snapshot)
             .audit_change("create_snapshot"),

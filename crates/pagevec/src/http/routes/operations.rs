@@ -11,7 +11,7 @@ use serde_json::{Value as JsonValue, json};
 
 use super::namespaces::{PageParameters, list_covered_namespaces, widen_recall};
 use crate::http::state_metrics::render_state_metrics;
-use crate::http::{ApiError, ApiState, Authenticated, Code};
+use crate::http::{ApiError, ApiState, AuditLog, Authenticated, Code};
 use crate::wire::{FailedNamespace, MemberStatus, NamespaceStatus, NodeList, Status};
 
 const DESCRIBE_CONCURRENCY: usize = 32;
@@ -28,6 +28,9 @@ pub async fn check_readiness(State(state): State<ApiState>) -> Result<Json<JsonV
     }
     if let Some(cause) = state.node.find_unready_cause() {
         return Err(ApiError::new(Code::NotReady, cause));
+    }
+    if let Some(Err(error)) = state.audit_log.as_deref().map(AuditLog::check_availability) {
+        return Err(ApiError::new(Code::NotReady, error));
     }
     Ok(Json(json!({"status": "OK"})))
 }

@@ -15,9 +15,10 @@ use serde::Serialize;
 
 use crate::http::response::ResponseEncoder;
 use crate::http::result_memory::QueryResources;
-use crate::http::{ApiError, ApiState, Authorized};
+use crate::http::{ApiError, ApiState, AuditDetails, AuditSubject, Authorized};
 use crate::wire::{
-    ParsedQuery, ParsedRecall, Projection, QueryResponse, QueryResult, WireRows, parse_query, parse_recall,
+    ParsedQuery, ParsedRecall, Projection, QueryResponse, QueryResult, ResultSummary, WireRows, parse_query,
+    parse_recall,
 };
 
 /// A filter exists as parsed, as conformed to the schema, and in the calls to the owners.
@@ -32,16 +33,35 @@ pub async fn query_namespace(
 ) -> Result<Response, ApiError> {
     let start_time = Instant::now();
     let encoder = ResponseEncoder::new(request.headers());
+    let audit_subject = AuditSubject::from_request(&request);
     let body = state.query_body_reader.read_body(request).await?;
     // Taken after the body has arrived, so that a stalled client holds no permit.
     let permit = state.node.admit_query(&scope)?;
     let answer = pin!(async {
         let namespace = scope.get_namespace().to_owned();
-        let (query, body_reservation) = body.parse(move |bytes| parse_query(&namespace, bytes)).await?;
-        answer_query(&state, &scope, query, permit, body_reservation, start_time).await
+        let parse_body = audit_subject.wrap_parser(move |bytes| parse_query(&namespace, bytes));
+        let (query, body_reservation) = body.parse(parse_body).await?;
+        if let Some(snapshot_name) = &query.snapshot_name {
+            audit_subject.snapshot.get_or_init(|| snapshot_name.clone());
+        }
+        answer_query(
+            &state,
+            &scope,
+            query,
+            permit,
+            body_reservation,
+            audit_subject.get_memory_bytes(),
+            start_time,
+        )
+        .await
     });
     let (response, reservation) = state.node.run_with_query_deadline(answer).await?;
-    encoder.encode_query_response(&state.codec_pool, response, reservation).await
+    let details = AuditDetails {
+        row_count: Some(response.get_result().count_rows() as u64),
+        response: audit_subject.encode_response(&response.get_result().summarize_result())?,
+        ..AuditDetails::from_version(response.index_version)
+    };
+    Ok(details.attach_to(encoder.encode_query_response(&state.codec_pool, response, reservation).await?))
 }
 
 /// Returns the response, and the reservation for its rows.
@@ -51,6 +71,7 @@ async fn answer_query(
     mut query: ParsedQuery,
     permit: QueryPermit,
     mut body_reservation: MemoryReservation,
+    audit_bytes: usize,
     start_time: Instant,
 ) -> Result<(QueryResponse, Option<MemoryReservation>), ApiError> {
     let snapshot = match &query.snapshot_name {
@@ -78,7 +99,7 @@ async fn answer_query(
         filter_bytes + FILTER_COPY_COUNT * query.requests.len() * filter.get_memory_bytes()
     });
     body_reservation
-        .wait_for_growth(FILTER_COPY_COUNT * (filter_bytes + cursor_bytes) + restricted_bytes)
+        .wait_for_growth(FILTER_COPY_COUNT * (filter_bytes + cursor_bytes) + restricted_bytes + audit_bytes)
         .await?;
     let resources = QueryResources::new(permit, body_reservation)
         .reserve_rows(state, scope, row_count, dimension)
@@ -158,9 +179,10 @@ pub async fn measure_recall(
     request: Request,
 ) -> Result<Response, ApiError> {
     let encoder = ResponseEncoder::new(request.headers());
+    let audit_subject = AuditSubject::from_request(&request);
     let body = state.query_body_reader.read_body(request).await?;
     let permit = state.node.admit_query(&scope)?;
-    let (recall, body_reservation) = body.parse(parse_recall).await?;
+    let (recall, body_reservation) = body.parse(audit_subject.wrap_parser(parse_recall)).await?;
     let ParsedRecall { vector, query_count, top_k, filter, includes_ground_truth } = recall;
     let _resources = QueryResources::new(permit, body_reservation)
         .reserve_rows(&state, &scope, query_count * top_k, None)
@@ -188,5 +210,12 @@ pub async fn measure_recall(
         };
         response.ground_truth = Some(samples.into_iter().map(convert_sample).collect());
     }
-    encoder.encode_response(&state.codec_pool, response, data_bytes, None).await
+    let neighbors =
+        Vec::from_iter(response.ground_truth.iter().flatten().map(|truth| &truth.nearest_neighbors));
+    let summary = ResultSummary::Results(neighbors.iter().map(|rows| rows.summarize_rows()).collect());
+    let details = AuditDetails {
+        response: audit_subject.encode_response(&summary)?,
+        ..AuditDetails::from_row_count(neighbors.iter().map(|rows| rows.count_rows()).sum())
+    };
+    Ok(details.attach_to(encoder.encode_response(&state.codec_pool, response, data_bytes, None).await?))
 }

@@ -1,0 +1,176 @@
+//! Auditing. Without `--audit-level`, each request that changes, pins or exports rows has a log line. With it, those
+//! requests, queries and denials have a record in the [`AuditLog`] instead.
+
+mod event;
+mod log;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use axum::extract::rejection::RawPathParamsRejection;
+use axum::extract::{RawPathParams, Request, State};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use pagevec_node::WriteOutcome;
+use serde::Serialize;
+
+use self::event::AuditEvent;
+pub use self::log::{AuditLevel, AuditLog};
+use super::principal::Principal;
+use super::telemetry::CLIENT_CLOSED_STATUS;
+use super::{ApiError, ApiState};
+
+/// Selects the requests of a route that are audited, and names their operation.
+#[derive(Clone, Copy, Default)]
+pub(super) enum AuditPolicy {
+    #[default]
+    Denials,
+    /// The response has rows, and is withheld until its record is written.
+    Read(&'static str),
+    /// Also has a line without an audit level.
+    Export(&'static str),
+    /// Like an export, but no failure of the log withholds the response, because the change is committed by then.
+    Change(&'static str),
+}
+
+impl AuditPolicy {
+    pub(super) fn get_operation(self) -> Option<&'static str> {
+        match self {
+            Self::Denials => None,
+            Self::Read(operation) | Self::Export(operation) | Self::Change(operation) => Some(operation),
+        }
+    }
+}
+
+/// What is known about a request before its result. The record has it without a response too.
+#[derive(Default)]
+pub struct AuditSubject {
+    level: Option<AuditLevel>,
+    pub(super) principal: OnceLock<Arc<Principal>>,
+    /// Set once the request reaches its handler.
+    admission: OnceLock<()>,
+    /// The namespace that a write copies.
+    pub source: OnceLock<String>,
+    pub snapshot: OnceLock<String>,
+    query_body: OnceLock<Vec<u8>>,
+}
+
+impl AuditSubject {
+    /// Returns the subject that [`audit_request`] logs for `request`.
+    pub fn from_request(request: &Request) -> Arc<Self> {
+        request.extensions().get().cloned().unwrap_or_default()
+    }
+
+    /// Returns `parser`, extended to record a body that it accepts. Any other body could hold a secret.
+    pub fn wrap_parser<T, P: FnOnce(&[u8]) -> Result<T, ApiError>>(
+        self: &Arc<Self>,
+        parser: P,
+    ) -> impl FnOnce(&[u8]) -> Result<T, ApiError> + use<T, P> {
+        let subject = self.clone();
+        move |bytes| {
+            let parsed = parser(bytes)?;
+            if subject.level >= Some(AuditLevel::Request) {
+                // Valid JSON has line breaks only between its tokens.
+                let replace_line_break = |&byte| if matches!(byte, b'\n' | b'\r') { b' ' } else { byte };
+                subject.query_body.get_or_init(|| bytes.iter().map(replace_line_break).collect());
+            }
+            Ok(parsed)
+        }
+    }
+
+    /// Returns the size of the recorded body.
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        self.query_body.get().map_or(0, Vec::len)
+    }
+
+    /// Returns the JSON of `summary`, if the audit level includes responses.
+    pub(super) fn encode_response(&self, summary: &impl Serialize) -> Result<Option<Vec<u8>>, ApiError> {
+        let is_included = self.level == Some(AuditLevel::RequestResponse);
+        is_included.then(|| serde_json::to_vec(summary).map_err(ApiError::internal)).transpose()
+    }
+}
+
+/// What only the handler knows about the result of an audited request.
+#[derive(Clone, Default)]
+pub struct AuditDetails {
+    pub version: Option<u64>,
+    pub job_id: Option<u64>,
+    pub snapshot: Option<String>,
+    pub row_count: Option<u64>,
+    /// The upserted, patched and deleted rows of a write.
+    pub write_counts: Option<[u64; 3]>,
+    /// From [`AuditSubject::encode_response`].
+    pub response: Option<Vec<u8>>,
+}
+
+impl AuditDetails {
+    pub fn from_version(version: u64) -> Self {
+        Self { version: Some(version), ..Self::default() }
+    }
+
+    pub fn from_row_count(row_count: usize) -> Self {
+        Self { row_count: Some(row_count as u64), ..Self::default() }
+    }
+
+    pub fn from_write(outcome: &WriteOutcome) -> Self {
+        let write_counts = Some([outcome.upserted_count, outcome.patched_count, outcome.deleted_count]);
+        Self { write_counts, ..Self::from_version(outcome.version) }
+    }
+
+    /// Passes the details to [`audit_request`] with `response`.
+    pub fn attach_to(self, response: impl IntoResponse) -> Response {
+        (axum::Extension(self), response).into_response()
+    }
+}
+
+/// The outermost middleware of a route.
+pub(super) async fn audit_request(
+    State((state, policy)): State<(ApiState, AuditPolicy)>,
+    parameters: Result<RawPathParams, RawPathParamsRejection>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let log = state.audit_log.as_deref();
+    let subject = Arc::new(AuditSubject { level: log.map(|log| log.level), ..AuditSubject::default() });
+    request.extensions_mut().insert(subject.clone());
+    let event = AuditEvent {
+        policy,
+        start_time: Instant::now(),
+        request_id: request.extensions().get().cloned(),
+        client_address: request.extensions().get().copied(),
+        user: request.headers().get("x-forwarded-user").cloned(),
+        method: request.method().clone(),
+        uri: request.uri().clone(),
+        parameters: parameters.ok(),
+        subject,
+        status: CLIENT_CLOSED_STATUS,
+        code: None,
+        details: AuditDetails::default(),
+    };
+    // A client cannot avoid the record by closing its connection.
+    let event = scopeguard::guard(event, |event| drop(event.emit_event(log)));
+    let mut response = next.run(request).await;
+    let event = AuditEvent {
+        status: response.status().as_u16(),
+        code: response.extensions().get::<ApiError>().map(|error| error.code),
+        details: response.extensions_mut().remove().unwrap_or_default(),
+        ..scopeguard::ScopeGuard::into_inner(event)
+    };
+    let Some(write) = event.emit_event(log) else { return response };
+    match write.await {
+        Err(error) if response.status().is_success() && !matches!(policy, AuditPolicy::Change(_)) => {
+            error.into_response()
+        }
+        _ => response,
+    }
+}
+
+/// The innermost middleware of an audited route. It refuses the request while the audit log is unavailable.
+pub(super) async fn admit_audited_request(
+    State(state): State<ApiState>,
+    request: Request,
+) -> Result<Request, ApiError> {
+    state.audit_log.as_deref().map_or(Ok(()), AuditLog::check_availability)?;
+    AuditSubject::from_request(&request).admission.get_or_init(|| ());
+    Ok(request)
+}
