@@ -76,21 +76,18 @@ impl CredentialArguments {
 }
 
 fn apply_reload<T>(credential: &'static str, sender: &watch::Sender<T>, result: anyhow::Result<T>) {
-    let outcome = match result {
+    match result {
         Ok(value) => {
             sender.send_replace(value);
             tracing::info!(credential, "reloaded");
-            "success"
         }
         Err(error) => {
+            metrics::counter!("pagevec_credential_reload_failures_total").increment(1);
             tracing::error!(
                 credential,
                 error = format!("{error:#}"),
                 "cannot reload; keeping the previous value"
             );
-            "error"
         }
-    };
-    metrics::counter!("pagevec_credential_reloads_total", "credential" => credential, "outcome" => outcome)
-        .increment(1);
+    }
 }

@@ -8,6 +8,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ),
     ("pagevec_built_rows_total", "Rows written into runs, including by compaction"),
     ("pagevec_collected_objects_total", "Objects deleted by garbage collection"),
+    ("pagevec_credential_reload_failures_total", "Invalid keys files and TLS certificates at a SIGHUP"),
     ("pagevec_head_calls_served_total", "Version checks answered for other nodes"),
     ("pagevec_head_check_failures_total", "Reads that found a head missing, corrupt or rolled back"),
     ("pagevec_head_reads_total", "Heads read from the store"),
@@ -50,7 +51,6 @@ const COUNTERS: &[(&str, &str)] = &[
 ];
 
 const LABELED_COUNTERS: &[(&str, &str)] = &[
-    ("pagevec_credential_reloads_total", "Reloads of the API keys or the TLS certificate, by outcome"),
     ("pagevec_http_requests_total", "HTTP requests by route, status and error code"),
     ("pagevec_mirror_reads_total", "Reads of mirrored records. All but hits go to the main bucket"),
     ("pagevec_mirror_requested_bytes_total", "Bytes of range reads and writes of the record mirror"),

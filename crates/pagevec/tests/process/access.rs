@@ -229,7 +229,7 @@ async fn sighup_reloads_the_keys_unless_the_file_is_invalid() {
     wait_until("the new key is valid", async || list_namespaces("new").await.status == 200).await;
     list_namespaces("old").await.expect_error(401, "unauthorized", "not valid");
     let metrics = node.admin.get_path("/metrics").await.expect_success();
-    let series = r#"pagevec_credential_reloads_total{credential="api_keys",outcome="error"} 2"#;
+    let series = "pagevec_credential_reload_failures_total 2";
     assert!(metrics.as_str().unwrap().contains(series), "{metrics}");
     assert!(!node.read_log().contains("dummy-"));
 }

@@ -60,8 +60,8 @@ async fn every_documented_metric_is_served() {
 fn exactly_the_recorded_metrics_have_a_description() {
     let libraries = ["cluster", "indexer", "node", "serving", "storage"]
         .map(|name| read_files(format!("crates/pagevec-{name}/src")));
-    let middleware =
-        ["telemetry", "query_observer"].map(|name| read_files(format!("crates/pagevec/src/http/{name}.rs")));
+    let middleware = ["http/telemetry.rs", "http/query_observer.rs", "http/audit", "cli/credentials.rs"]
+        .map(|path| read_files(format!("crates/pagevec/src/{path}")));
     let sources = libraries.concat() + &middleware.concat();
     let arguments =
         ["counter!(", "gauge!(", "histogram!("].into_iter().flat_map(|call| sources.split(call).skip(1));
