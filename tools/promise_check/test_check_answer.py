@@ -97,12 +97,13 @@ def test_the_answer_to_a_filtered_key_must_not_depend_on_other_rows() -> None:
     table = RowTable([Event("write", "docs", 0, 0, 1, build_write(ROWS), 200, {})])
     ranking = {"rank_by": ["note", "BM25", "lien"], "top_k": 4}
     count = {"aggregate_by": {"count": ["Count"]}}
-    for query, answer, is_right in [
+    cases: list[tuple[Json, Json, bool]] = [
         (ranking, build_hits((0, np.log(2))), True),
         (ranking, build_hits((0, np.log(1.6))), False),
         (count, {"aggregations": {"count": 2}}, True),
         (count, {"aggregations": {"count": 4}}, False),
         ({"top_k": 4}, build_ids(0, 1, 2), False),
-    ]:
+    ]
+    for query, answer, is_right in cases:
         event = Event("query", "docs", 0, 2, 3, query, 200, answer, key_filter=["matter", "Eq", "b"])
         assert (check_answer(table, np.arange(len(ROWS)), event).mismatch is None) == is_right, answer
