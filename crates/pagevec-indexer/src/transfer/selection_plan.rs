@@ -30,7 +30,7 @@ use crate::building::source::Source;
 const ADJACENT_SCAN_RATIO: u64 = 2;
 /// Bounds the bitmaps that one select returns.
 const RUNS_PER_SELECT: usize = 64;
-/// Bounds the record locations that one select returns.
+/// Bounds the ids that one select sends, and the record locations that it returns.
 const ROWS_PER_SELECT: usize = 1 << 15;
 const READ_CONCURRENCY: usize = 8;
 
@@ -211,19 +211,31 @@ impl Planner<'_> {
             .into_iter()
             .filter_map(|run| Some((other_runs.remove(&run.id)?, run)));
         let shared_runs = Vec::from_iter(shared_runs);
-        let logged_ids = other.log.list_changed_ids(other.log.get_patches().list_ids().cloned());
-        let mut logged_positions = Positions::new();
-        if !shared_runs.is_empty() && !logged_ids.list_indexes().is_empty() {
-            let filter =
-                Filter::id_in(logged_ids.list_indexes().map(|index| logged_ids.get_id(index)).collect());
-            logged_positions =
-                self.select_rows(runs.clone(), false, filter, SelectMode::Bitmaps).await?.positions;
+        if shared_runs.is_empty() {
+            return Ok(Positions::new());
         }
+        let mut logged_positions = self.find_logged_positions(runs, other).await?;
         let comparisons = shared_runs.into_iter().map(|(other_run, run)| {
             let logged = logged_positions.remove(&run.id).unwrap_or_default();
             async move { Ok((run.id, self.compare_run(&run, &other_run).await? | logged)) }
         });
         stream::iter(Vec::from_iter(comparisons)).buffered(READ_CONCURRENCY).try_collect().await
+    }
+
+    /// Returns the live rows of `runs` whose ids the log of `other` upserts, deletes or patches.
+    async fn find_logged_positions(&self, runs: &RunSelection, other: &LoadedVersion) -> Result<Positions> {
+        let ids = other.log.list_changed_ids(other.log.get_patches().list_ids().cloned());
+        let mut positions = Positions::new();
+        for start in ids.list_indexes().step_by(ROWS_PER_SELECT) {
+            let indexes = (start..ids.list_indexes().end).take(ROWS_PER_SELECT);
+            let filter = Filter::id_in(indexes.map(|index| ids.get_id(index)).collect());
+            for (run_id, matches) in
+                self.select_rows(runs.clone(), false, filter, SelectMode::Bitmaps).await?.positions
+            {
+                *positions.entry(run_id).or_default() |= matches;
+            }
+        }
+        Ok(positions)
     }
 
     /// Returns the live positions of `run` that `other`, the same run in another version, deletes or patches differently.
