@@ -655,6 +655,47 @@ paths:
                   index_version: {type: integer}
                   message: {type: string}
         default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/backup:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    get:
+      operationId: getBackupStatus
+      summary: Describe a namespace, which need not exist, for `pagevec backup` and `pagevec restore` of the same release
+      x-access: admin
+      x-actions: [admin]
+      responses:
+        "200":
+          description: Its version, its snapshots, its last purge and the progress of its restore
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/exports/{job_id}/backup:
+    parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]
+    get:
+      operationId: getVersionMetadata
+      summary: Describe an exported version for `pagevec backup` of the same release
+      x-access: admin
+      x-actions: [admin]
+      responses:
+        "200":
+          description: An id of its content, and its import receipts
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/restore:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    post:
+      operationId: changeRestore
+      summary: Commit one request of `pagevec restore` of the same release. A repetition has no further effect
+      x-access: admin
+      x-actions: [admin]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, description: "One of the fields begin, begin_step, add_snapshot and finish"}
+      responses:
+        "200":
+          description: The same as getBackupStatus, after the request
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: getStatus
@@ -1156,6 +1197,7 @@ components:
       properties:
         name: {type: string}
         index_version: {type: integer}
+        original_index_version: {type: [integer, "null"], description: "After a restore from a backup, its first index_version"}
         created_at: {type: string, format: date-time}
         expires_at: {type: [string, "null"], format: date-time, description: Set for the snapshot of a namespace deletion}
     Publication:

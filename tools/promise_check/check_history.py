@@ -36,6 +36,7 @@ REQUIRED_COUNTS = [
     "checked: export",
     "checked: selective export",
     "checked: export of changes",
+    "checked: restored version",
     "checked: named snapshot",
     "response: restore, ok",
     "checked: calls with retries",

@@ -13,6 +13,9 @@ from .keys import list_key_entries
 INDEXERS = ["indexer-0", "indexer-1"]
 STORE = "store"
 MIRROR = "mirror"
+# A second deployment, which runs only for the restore of a backup.
+RESTORE_STORE = "restore-store"
+RESTORE_TARGET = "all-restore"
 ERASURE_DEADLINE_SECONDS = 20
 NODE_FLAGS = (
     "--store s3://pagevec/check --memory 512MiB --threads 2 --flush-interval 1s --gc-grace 500ms "
@@ -37,7 +40,8 @@ class Cluster:
         self.query_nodes = [f"query-{index}" for index in range(query_node_count)]
         self.stores = [STORE, MIRROR] if has_mirror else [STORE]
         self.process_names = [*self.stores, *self.query_nodes, *INDEXERS]
-        self.ports = {name: base_port + 2 * index for index, name in enumerate(self.process_names)}
+        all_names = [*self.process_names, RESTORE_STORE, RESTORE_TARGET]
+        self.ports = {name: base_port + 2 * index for index, name in enumerate(all_names)}
         self.store_ports = [self.ports[name] for name in self.stores]
         self.query_ports = [self.ports[name] for name in self.query_nodes]
         self.processes: dict[str, subprocess.Popen] = {}
@@ -50,15 +54,19 @@ class Cluster:
     def build_command(self, name: str) -> list[str]:
         port = self.ports[name]
         listen = ["--listen", f"127.0.0.1:{port}"]
+        if name == RESTORE_STORE:
+            data = ["--data-dir", str(self.output_directory / name), "--profile", "instant"]
+            return [str(self.binary_directory / "pagevec-store"), *listen, *data, "--threads", "2"]
         if name in self.stores:
             data = ["--data-dir", str(self.output_directory / ("bucket" if name == STORE else MIRROR))]
             data += ["--profile", "brief" if name == STORE else "express"]
             return [str(self.binary_directory / "pagevec-store"), *listen, *data, "--threads", "2"]
+        store_port = self.ports[RESTORE_STORE if name == RESTORE_TARGET else STORE]
         flags = (
             f"{NODE_FLAGS} --role {name.split('-')[0]} --rpc-listen 127.0.0.1:{port + 1} "
-            f"--max-run-rows {self.max_run_rows} --endpoint http://127.0.0.1:{self.ports[STORE]}"
+            f"--max-run-rows {self.max_run_rows} --endpoint http://127.0.0.1:{store_port}"
         )
-        if MIRROR in self.stores:
+        if MIRROR in self.stores and name != RESTORE_TARGET:
             flags += " --record-mirror s3://pagevec/check"
             flags += f" --record-mirror-endpoint http://127.0.0.1:{self.ports[MIRROR]}"
         keys = ["--api-keys-file", str(self.keys_path)] if self.keys_path else []
@@ -74,7 +82,7 @@ class Cluster:
         if (exit_code := self.processes[name].poll()) is not None:
             raise RuntimeError(f"{name} exited with code {exit_code}; see {name}.log")
         try:
-            path = "/_admin/stats" if name in self.stores else "/readyz"
+            path = "/_admin/stats" if name in [*self.stores, RESTORE_STORE] else "/readyz"
             return send_request(self.ports[name], "GET", path)[0] == 200
         except OSError:
             return False

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+from .backups import BackupCheck
 from .bucket import find_stored_vectors
 from .client import Client, wait_until
 from .cluster import INDEXERS, MIRROR, Cluster
@@ -55,6 +56,7 @@ class Scenario:
         ]
         self.holds = [HoldWorkload(workload) for workload in self.workloads]
         self.restores = self.create_workload("restores", Generator("cosine_distance", has_text_ids=False))
+        self.backups = BackupCheck(cluster, [self.workloads[1], self.restores], report)
         self.self_retrieval = SelfRetrievalWorkload(cluster.query_ports, self.events, seed)
         self.retries = RetryWorkload(cluster.query_ports, self.events)
 
@@ -114,7 +116,7 @@ class Scenario:
         steps += [
             partial(self.filters.run_filter_write, client_index=index) for index in range(FILTER_WRITER_COUNT)
         ]
-        steps += [self.filters.run_audit]
+        steps += [self.filters.run_audit, self.backups.run_backup]
         steps += [partial(self.bulk.run_bulk_write, client_index=index) for index in range(WRITER_COUNT)]
         steps += [partial(self.bulk.run_filter_write, client_index=WRITER_COUNT), self.bulk.run_audit]
         steps += [self.self_retrieval.run_search] * SELF_RETRIEVAL_CLIENT_COUNT
@@ -186,8 +188,10 @@ class Scenario:
         body = hold.workload.generator.generate_write(source, []) | {"deletes": [row["id"] for row in rows]}
         hold.client.call_until_success("write", "POST", "v2", body)
         hold.purge_rows()
-        for key in find_stored_vectors(self.cluster.store_ports, {row["vector"] for row in rows}).values():
+        vectors = {row["vector"] for row in rows}
+        for key in find_stored_vectors(self.cluster.store_ports, vectors).values():
             self.report.add_violation("purge", f"{key} holds a purged row")
+        self.backups.check_erasure(vectors)
         self.report.counts["checked: purge"] += 1
 
     def search_after_mass_deletion(self, source: random.Random) -> None:
@@ -223,12 +227,14 @@ class Scenario:
         self.cluster.configure_store({"profile": "instant"})
         for workload in self.workloads:
             workload.export_rows(0)
+        self.backups.check_restore(source)
         self.search_after_mass_deletion(source)
         if MIRROR in self.cluster.stores:
             self.check_mirror_coverage()
         self.self_retrieval.search_after_base_compaction(source)
         for hold in self.holds:
             hold.release_hold()
+        self.backups.complete_backup()
         live_vectors = set()
         for workload in [
             *self.workloads,

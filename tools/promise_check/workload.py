@@ -251,10 +251,10 @@ class Workload:
         else:
             self.client.send_until_answered("release", "DELETE", route)
 
-    def export_rows(self, delay_seconds: float) -> list[Json]:
+    def export_rows(self, delay_seconds: float, snapshot_name: str | None = None) -> list[Json]:
         """Reads the parts `delay_seconds` after pinning, and records all rows as one event."""
         client = self.client
-        begin = client.call_until_success("job", "POST", "v1/exports", {})
+        begin = client.call_until_success("job", "POST", "v1/exports", {"snapshot": snapshot_name})
         route = f"v1/exports/{begin.response['export_id']}"
         time.sleep(delay_seconds)
         rows = []

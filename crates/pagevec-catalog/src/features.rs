@@ -22,12 +22,16 @@ pub const RECORD_MIRROR_FEATURE: &str = "record_mirror";
 /// The reader feature of a namespace whose schema has had a partition key.
 pub const PARTITION_KEY_FEATURE: &str = "partition_key";
 
+/// The reader feature of a namespace that has had a [`RestoreProgress`](crate::RestoreProgress).
+pub const RESTORES_FEATURE: &str = "restores";
+
 /// The names of the features that this build implements. A name is never reused for another meaning.
 const SUPPORTED_FEATURES: &[&str] = &[
     LOG_UPLOADS_FEATURE,
     OVERLAYS_FEATURE,
     PARTITION_KEY_FEATURE,
     RECORD_MIRROR_FEATURE,
+    RESTORES_FEATURE,
     TEXT_INDEXES_FEATURE,
 ];
 

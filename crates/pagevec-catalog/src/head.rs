@@ -6,7 +6,10 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArtifactId, Features, IdempotencyArchive, ImportReceipts, ImportRefusal, LogEntry, Pin, Purge};
+use crate::{
+    ArtifactId, Features, IdempotencyArchive, ImportReceipts, ImportRefusal, LogEntry, Pin, Purge,
+    RestoreProgress,
+};
 
 pub(crate) const HISTORY_LENGTH: usize = 64;
 /// As many as a namespace can have open imports.
@@ -88,6 +91,12 @@ pub struct Head<S, I> {
     /// The progress of the last purge.
     #[serde(default)]
     pub purge: Purge,
+    /// Set while a backup is being restored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore: Option<RestoreProgress>,
+    /// Set by a deletion or a restore. See [`Self::get_origin_time_ms`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin_time_ms: Option<u64>,
 }
 
 /// Names a manifest and the search effort that the recall check chose for it.
@@ -256,6 +265,8 @@ impl<S, I> Default for Head<S, I> {
             idempotency_archives: Vec::new(),
             deleted_at_ms: None,
             purge: Purge::default(),
+            restore: None,
+            origin_time_ms: None,
         }
     }
 }

@@ -4,6 +4,7 @@
 //! *artifact*: a set of immutable objects that share an id. This crate does not interpret rows, so
 //! the schema, the import state and the run description are type parameters.
 
+mod complete_version;
 mod creation_markers;
 mod delete_set;
 mod delta;
@@ -11,6 +12,7 @@ mod features;
 mod garbage;
 mod head;
 mod head_copy;
+mod head_history;
 mod head_store;
 mod idempotency;
 mod import_receipts;
@@ -27,6 +29,7 @@ mod placement;
 mod purge;
 mod receipts;
 mod recovery;
+mod restore;
 mod retention;
 mod tombstones;
 pub mod upgrade;
@@ -40,7 +43,7 @@ pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
 pub use features::{
     Features, LOG_UPLOADS_FEATURE, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE, RECORD_MIRROR_FEATURE,
-    TEXT_INDEXES_FEATURE,
+    RESTORES_FEATURE, TEXT_INDEXES_FEATURE,
 };
 pub use garbage::{
     GarbageCollector, ListingStatistics, find_artifact_version, find_proposed_version, find_proven_version,
@@ -48,6 +51,7 @@ pub use garbage::{
 };
 pub use head::{Head, IndexPointer, Job, JobKind, Publication, PublicationKind, RecallAlarm};
 pub use head_copy::{HeadCopy, HeadPair};
+pub use head_history::update_head_history;
 pub use head_store::{
     HeadContent, StoredHead, list_head_fingerprints, list_namespace_names, list_recent_namespace_names,
 };
@@ -71,5 +75,6 @@ pub use placement::{IndexSize, PlacementGoal, PlacementSummary, ShardAssignment}
 pub use purge::{ErasureProof, Purge};
 pub use receipts::{AppliedCounts, Receipt, Receipts, RequestStatus};
 pub use recovery::{Recovery, RecoveryError, recover_head};
+pub use restore::{RestoreProgress, RestoreStep};
 pub use retention::{PinCache, Retained, read_manifest};
 pub use tombstones::{HeadListing, ListedHead, list_heads, update_tombstones};

@@ -21,6 +21,9 @@ pub struct Pin {
     pub name: Option<String>,
     /// Wall-clock time at which the pin was added.
     pub created_at_ms: u64,
+    /// For a snapshot that was restored from a backup, the version that it pinned at first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original_version: Option<u64>,
     /// For the export of a copy, the name of its destination.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy_destination: Option<String>,
@@ -58,6 +61,7 @@ impl Pin {
             head_id: get_pinned_head_id(version),
             name,
             created_at_ms,
+            original_version: None,
             copy_destination: None,
             output_key: None,
             has_patch_parts: true,
@@ -121,7 +125,7 @@ pub async fn write_pinned_head<S: Clone + Serialize, I: Clone + Serialize>(
     if proposed.find_job(proposed.version).and_then(Job::get_pin).is_none_or(|pin| pin.head_id != id) {
         return Ok(());
     }
-    let mut head = Head { idempotency_archives: Vec::new(), ..base.clone() };
+    let mut head = Head { idempotency_archives: Vec::new(), restore: None, ..base.clone() };
     // A purge must know that a committed import has already overwritten rows of this version.
     head.jobs.retain(|job| matches!(job.kind, JobKind::Import(_)));
     let key = format_part_key(namespace, id, 0);

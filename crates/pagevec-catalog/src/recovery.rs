@@ -9,8 +9,10 @@ use rustc_hash::FxHashSet;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::complete_version::StoredObjects;
 use crate::creation_markers::{raise_marker_version, read_marker_version};
 use crate::head_copy::read_replaceable;
+use crate::head_history::list_history_keys;
 use crate::head_store::decode_head_content;
 use crate::upgrade::{COPY_ARTIFACT_NONCE, UpgradeImports};
 use crate::{
@@ -22,7 +24,7 @@ use crate::{
 const MAX_INSPECTION_COUNT: u32 = 4;
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(500);
 /// The recovered head skips at least this many versions, because running nodes may know versions that left no object.
-const SKIPPED_VERSION_COUNT: u64 = 1_000_000;
+pub(crate) const SKIPPED_VERSION_COUNT: u64 = 1_000_000;
 
 /// The result of [`recover_head`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,6 +66,12 @@ pub enum RecoveryError {
          and its copy and pass --accept-data-loss to discard the namespace"
     )]
     MissingObject { source_version: u64, key: String },
+    #[error(
+        "version {source_version} references the missing object {key}, and the newest complete version is \
+         {complete_version}: wait for the replication of that object or restore it, or pass --accept-data-loss to \
+         discard every write and delete after version {complete_version}"
+    )]
+    IncompleteVersion { source_version: u64, key: String, complete_version: u64 },
     #[error("the head changed during the recovery, so the namespace may be working again")]
     Conflict,
     #[error(transparent)]
@@ -157,6 +165,7 @@ async fn inspect_namespace<S: Serialize + DeserializeOwned, I: Serialize + Upgra
 
 /// Publishes the newest content among the head and its copies as a new version. Nodes may be running. Unless the copy
 /// has that content and no artifact is newer, this requires `accepts_data_loss`, and newer objects become garbage.
+/// If that content lacks an object, it also requires `accepts_data_loss`, and publishes the newest complete version.
 /// `list_import_parts` returns the artifact id and the part of each object that the imports of a head require.
 /// `reset_imports` makes the imports of the new head independent of the objects that discarded versions have added to
 /// them. It gets the wall-clock time, and returns the ids of the imports that it removes.
@@ -165,6 +174,7 @@ pub async fn recover_head<S, I, R>(
     namespace: &str,
     accepts_data_loss: bool,
     list_import_parts: impl Fn(&Head<S, I>) -> Vec<(ArtifactId, u32)>,
+    count_run_parts: fn(&R) -> u32,
     reset_imports: impl FnOnce(&mut Head<S, I>, u64) -> Vec<u64>,
 ) -> Result<Recovery, RecoveryError>
 where
@@ -173,23 +183,47 @@ where
     R: Clone + PartialEq + DeserializeOwned,
 {
     let mut inspection_count = 0;
-    let Inspection::<S, I> {
+    let inspection: Inspection<S, I> = loop {
+        let inspection = inspect_namespace(store, namespace).await?;
+        inspection_count += 1;
+        if accepts_data_loss || inspection.possible_loss.is_none() || inspection_count == MAX_INSPECTION_COUNT
+        {
+            break inspection;
+        }
+        tokio::time::sleep(INSPECTION_INTERVAL).await;
+    };
+    let Inspection {
         head: current,
         copy,
-        source: (source, receipts),
+        source: (source, mut receipts),
         marker_version,
         max_epoch,
-        possible_loss,
-    } = loop {
-        let mut inspection = inspect_namespace(store, namespace).await?;
-        inspection_count += 1;
-        match inspection.possible_loss.take_if(|_| !accepts_data_loss) {
-            None => break inspection,
-            Some(error) if inspection_count == MAX_INSPECTION_COUNT => return Err(error),
-            Some(_) => tokio::time::sleep(INSPECTION_INTERVAL).await,
+        mut possible_loss,
+    } = inspection;
+    let mut head = Head::clone(&source);
+    let objects = StoredObjects::list_objects(store, namespace, &list_import_parts, count_run_parts).await?;
+    if let Some(key) = objects.find_missing_key(&source).await? {
+        let mut candidates = vec![current.content.clone(), copy.content.clone()];
+        for key in list_history_keys(namespace) {
+            candidates.push(HeadObject::read_key(store, namespace, key).await?.content);
         }
-    };
-    let (source_version, mut head) = (source.version, Head::clone(&source));
+        if let Some((complete, complete_receipts)) =
+            objects.find_complete_version(&source, candidates).await?
+        {
+            let complete_version = complete.version;
+            possible_loss = Some(RecoveryError::IncompleteVersion {
+                source_version: source.version,
+                key,
+                complete_version,
+            });
+            head = Head { swap_id: source.swap_id, ..complete };
+            receipts = complete_receipts;
+        }
+    }
+    if let Some(error) = possible_loss.take_if(|_| !accepts_data_loss) {
+        return Err(error);
+    }
+    let source_version = head.version;
     let commits_in_copy = head.commits_in_copy || current.content.0.commits_in_copy;
     verify_parts(store, namespace, source_version, &list_import_parts(&head)).await?;
     let released_pins = verify_references::<S, I, R>(store, namespace, &mut head, accepts_data_loss).await?;
@@ -199,14 +233,15 @@ where
     head.close_upload_jobs();
     // The marker keeps a second recovery above the first. If it is lost too, only the clock can.
     let time_ms = store.get_environment().get_unix_time_ms();
-    let max_version = source_version.max(current.content.0.version).max(copy.content.0.version);
+    let max_version = source.version.max(current.content.0.version).max(copy.content.0.version);
+    let max_version = max_version.max(head.restore.map_or(0, |progress| progress.backup_version));
     let version = time_ms.max(max_version.max(max_epoch) + SKIPPED_VERSION_COUNT);
     let mut head = Head {
         version,
         commits_in_copy: true,
         swap_id: store.get_environment().draw_u64(),
         base_swap_id: head.swap_id,
-        recovered_version: Some(get_content_version(&source)),
+        recovered_version: Some(get_content_version(&head)),
         maintenance_due_ms: Some(0),
         log_only_until_ms: None,
         ..head
@@ -309,14 +344,14 @@ async fn verify_references<
             return Err(RecoveryError::MissingObject { source_version: head.version, key });
         }
         result => result?,
-    }
+    };
     let pins = Vec::from_iter(head.jobs.iter().filter_map(|job| Some((job.id, job.get_pin()?.clone()))));
     let mut released_pins = Vec::new();
     for (job_id, pin) in pins {
         let result = match pin.read_head(store, namespace).await {
             Err(StoreError::NotFound { .. }) if pin.may_lack_head => Ok(()),
             Err(error) => Err(error),
-            Ok(pinned) => check_artifacts::<S, I, R>(store, namespace, &pinned, &stored_ids).await,
+            Ok(pinned) => check_artifacts::<S, I, R>(store, namespace, &pinned, &stored_ids).await.map(drop),
         };
         match result {
             Err(StoreError::NotFound { .. }) if releases_pins => {
@@ -333,16 +368,17 @@ async fn verify_references<
 }
 
 /// Fails with [`StoreError::NotFound`] if `head` or its manifest references an artifact outside `stored_ids`.
-async fn check_artifacts<S, I, R: Clone + PartialEq + DeserializeOwned>(
+/// Returns the manifest.
+pub(crate) async fn check_artifacts<S, I, R: Clone + PartialEq + DeserializeOwned>(
     store: &Store,
     namespace: &str,
     head: &Head<S, I>,
     stored_ids: &FxHashSet<ArtifactId>,
-) -> Result<(), StoreError> {
+) -> Result<Manifest<R>, StoreError> {
     let manifest: Manifest<R> = read_manifest(store, namespace, head).await?;
     let ids = head.list_artifact_ids().chain(manifest.list_artifact_ids());
     // The next import reports a lost archive of receipts, and no row depends on it.
     let is_receipt_archive = |id| head.import_receipts.archives.iter().any(|archive| archive.id == id);
     let missing_id = ids.filter(|&id| !stored_ids.contains(&id) && !is_receipt_archive(id)).min();
-    missing_id.map_or(Ok(()), |id| Err(StoreError::NotFound { key: format_part_key(namespace, id, 0) }))
+    missing_id.map_or(Ok(manifest), |id| Err(StoreError::NotFound { key: format_part_key(namespace, id, 0) }))
 }

@@ -10,7 +10,7 @@ mod process_usage;
 pub use config::NodeConfig;
 pub use health::{NamespaceHealth, NodeHealth};
 pub use node::Node;
-pub use pagevec_catalog::{Publication, PublicationKind, RecallAlarm, WriteIdentity};
+pub use pagevec_catalog::{Publication, PublicationKind, RecallAlarm, RestoreProgress, WriteIdentity};
 pub use pagevec_cluster::{Member, Role};
 pub use pagevec_error::{Error, ErrorCode, Result};
 pub use pagevec_indexer::{
@@ -20,12 +20,13 @@ pub use pagevec_indexer::{
 };
 pub use pagevec_serving::state::ConflictPolicy;
 pub use pagevec_serving::{
-    BatchOutcome, Control, CountOutcome, DeletionOutcome, FoundRow, GroupCount, GroupCountRequest, GroupKey,
-    GroupLimit, IdempotencyLimits, ImportRequest, Limits, LookupOutcome, LookupRequest, MemoryClass,
-    MemoryPool, MemoryPoolConfig, MemoryReservation, NamespaceDescription, NamespacePage, OpenSnapshot,
-    PurgeStatus, QueryOutcome, QueryPermit, QueryStatistics, ReadBatch, ReadQuota, ReadRequest, ReadResult,
-    ReadVersion, RetentionService, Scope, SnapshotDescription, SortKey, Stage, StageDurations,
-    TextSearchRequest, WriteOutcome, check_namespace_name, get_stage_durations, measure_stages, recover_head,
+    BackupReceipts, BackupSnapshot, BackupStatus, BatchOutcome, Control, CountOutcome, DeletionOutcome,
+    FoundRow, GroupCount, GroupCountRequest, GroupKey, GroupLimit, IdempotencyLimits, ImportRequest, Limits,
+    LookupOutcome, LookupRequest, MemoryClass, MemoryPool, MemoryPoolConfig, MemoryReservation,
+    NamespaceDescription, NamespacePage, OpenSnapshot, PurgeStatus, QueryOutcome, QueryPermit,
+    QueryStatistics, ReadBatch, ReadQuota, ReadRequest, ReadResult, ReadVersion, RestoreChange,
+    RetentionService, Scope, SnapshotDescription, SortKey, Stage, StageDurations, TextSearchRequest,
+    VersionMetadata, WriteOutcome, check_namespace_name, get_stage_durations, measure_stages, recover_head,
 };
 pub use pagevec_serving::{
     Continuation, Cursor, MAX_CURSOR_ENTRY_COUNT, MAX_CURSOR_GROUP_BYTES, OrderPosition,

@@ -3,6 +3,7 @@
 //! [`Serving`] constructs the components. ARCHITECTURE.md follows one query and one write through them.
 
 mod artifacts;
+mod backup;
 mod cursor;
 mod election;
 mod fallback;
@@ -34,6 +35,7 @@ mod warm_list;
 mod write;
 
 pub use artifacts::Artifacts;
+pub use backup::{BackupStatus, VersionMetadata};
 pub use cursor::{Continuation, Cursor, MAX_CURSOR_ENTRY_COUNT, MAX_CURSOR_GROUP_BYTES, OrderPosition};
 pub use head::{HeadReader, is_durable_head, recover_head};
 pub use indexer_notifier::{IndexerNotifier, LATE_SWAP_DELAY, WAKE_TIMEOUT, Wake, find_job_holder};
@@ -58,6 +60,7 @@ pub use segments::{
 pub use serving::Serving;
 pub use versions::{Derivation, LoadedIndex, LoadedVersion, Prepare, Refresh, VersionCache};
 pub use write::{
-    CommitClient, Committed, Control, CopyChange, ImportContent, ImportRequest, IndexChange, StoredReceipts,
-    WriteTargets, conform_import_part, find_common_attributes,
+    BackupReceipts, BackupSnapshot, CommitClient, Committed, Control, CopyChange, ImportContent,
+    ImportRequest, IndexChange, RestoreChange, StoredReceipts, WriteTargets, conform_import_part,
+    find_common_attributes,
 };

@@ -19,6 +19,8 @@ pub struct SnapshotDescription {
     pub name: String,
     /// The pinned version.
     pub version: u64,
+    /// After a restore from a backup, the version that it pinned at first.
+    pub original_version: Option<u64>,
     /// Wall-clock time of the creation.
     pub created_at_ms: u64,
     /// Wall-clock time at which the snapshot of a namespace deletion is released. No other snapshot expires.
@@ -74,12 +76,13 @@ fn describe_snapshots(head: &Head) -> impl Iterator<Item = SnapshotDescription> 
     head.list_snapshots().map(|(name, job, pin)| SnapshotDescription {
         name: name.to_owned(),
         version: pin.version,
+        original_version: pin.original_version,
         created_at_ms: pin.created_at_ms,
         expires_at_ms: job.expires_at_ms,
     })
 }
 
-fn check_snapshot_name(snapshot_name: &str) -> Result<()> {
+pub(crate) fn check_snapshot_name(snapshot_name: &str) -> Result<()> {
     // Clients remove `.` and `..` from a URL, so they could never release such a snapshot.
     let is_valid = check_namespace_name(snapshot_name).is_ok()
         && snapshot_name.len() <= MAX_SNAPSHOT_NAME_LENGTH
@@ -104,7 +107,7 @@ pub struct RetentionService {
 }
 
 impl RetentionService {
-    async fn confirm_head(&self, name: &str) -> Result<Arc<Head>> {
+    pub(crate) async fn confirm_head(&self, name: &str) -> Result<Arc<Head>> {
         self.head_reader.confirm_head(&self.namespaces.open(name)?).await
     }
 

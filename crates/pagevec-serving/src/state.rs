@@ -179,9 +179,22 @@ pub fn create_missing_namespace_error(name: &str) -> Error {
     Error::new(ErrorCode::NamespaceNotFound, format!("namespace {name:?} does not exist"))
 }
 
+/// Fails while the namespace `name` is being restored from a backup. Its rows can be those of an old snapshot.
+pub fn check_finished_restore(name: &str, head: &Head) -> Result<(), Error> {
+    if head.restore.is_some() {
+        let message = format!(
+            "namespace {name:?} is being restored from a backup: wait for `pagevec restore`, or repeat it if it was \
+             interrupted"
+        );
+        return Err(Error::new(ErrorCode::Conflict, message));
+    }
+    Ok(())
+}
+
 /// Fails if the namespace `name` exists only for unpublished imports and has had no write. A reader would take it for empty.
 /// A copy is a write request, so it makes its destination readable.
 pub fn check_readable_namespace(name: &str, head: &Head) -> Result<(), Error> {
+    check_finished_restore(name, head)?;
     if head.is_provisional
         && head.log.is_empty()
         && head.index.is_none()

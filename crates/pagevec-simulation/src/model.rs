@@ -39,7 +39,7 @@ use self::import::{PendingImport, SerialHistory};
 use self::import_receipts::ImportReceiptModel;
 use self::objects::read_artifact;
 pub use self::objects::{Objects, parse_part_key};
-use self::retention::RetentionModel;
+use self::retention::{RetentionModel, check_restore_progress};
 use self::stored_index::check_stored_index;
 use crate::table::{Shape, Table, get_integer_id};
 use crate::write::{Effects, Write};
@@ -79,6 +79,8 @@ pub struct Version {
     pub awaits_first_import: bool,
     /// Whether the namespace is the destination of a copy, which makes it readable.
     pub has_open_copy: bool,
+    /// Whether the restore of a backup is unfinished. Only a snapshot can read such a version.
+    pub is_being_restored: bool,
 }
 
 #[derive(Default)]
@@ -260,6 +262,7 @@ impl Model {
             version == base_version + 1 || (version > base_version && namespace.has_recovery_request),
             "the versions of {name} are not consecutive"
         );
+        check_restore_progress(name, &namespace.head, &head);
         let restored_version = namespace.retention.observe_snapshots(name, &namespace.head, &head);
         if let Some(event) = namespace.check_import_commit(name, &head, restored_version) {
             self.count_event(event);
@@ -280,6 +283,11 @@ impl Model {
                     && namespace.head.is_provisional
                     && head.deleted_at_ms == namespace.head.deleted_at_ms =>
             {
+                namespace.history = SerialHistory::default();
+            }
+            // Each step of a restore discards the rows of the previous one.
+            (Some(_), None) if namespace.head.restore.is_some() && head.restore.is_some() => {
+                next.table = Arc::default();
                 namespace.history = SerialHistory::default();
             }
             (Some(_), None) => {
@@ -375,6 +383,7 @@ impl Model {
                     && next.table.is_empty()
                     && list_committed_imports(&head).next().is_some()
                     && (next.awaits_first_import || namespace.head.schema.is_none()),
+                is_being_restored: head.restore.is_some(),
                 has_open_copy: list_copies(&head).next().is_some(),
                 has_committed_import: list_committed_imports(&head).next().is_some(),
                 ..next

@@ -231,6 +231,8 @@ impl Simulation {
         );
         tracing::debug!(name, version, "checking a read");
         self.count_event("answered read");
-        Ok((outcome, self.with_namespace(name, |namespace| namespace.get_version(version))))
+        let content = self.with_namespace(name, |namespace| namespace.get_version(version));
+        assert!(!content.is_being_restored, "{name} was read during its restore, at version {version}");
+        Ok((outcome, content))
     }
 }

@@ -62,6 +62,7 @@ impl RecallService {
             Error::new(ErrorCode::Overloaded, format!("other recall measurements took more than {timeout:?}"))
         })?;
         let snapshot = &self.version_cache.confirm_version(namespace).await?;
+        pagevec_serving::state::check_finished_restore(name, &snapshot.head)?;
         if let Some(filter) = &mut filter {
             snapshot.get_schema().conform_filter(filter)?;
         }

@@ -59,6 +59,7 @@ pub async fn recover_head(
         name,
         accepts_data_loss,
         list_import_parts,
+        |run| run.top.part + 1,
         reset_imports,
     )
     .await?;

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use pagevec_catalog::{IdempotencyRecord, Receipt, WriteIdentity, make_artifact_id, write_pinned_head};
+use pagevec_catalog::{
+    IdempotencyRecord, Receipt, WriteIdentity, make_artifact_id, update_head_history, write_pinned_head,
+};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result, catch_panic};
 use pagevec_storage::{Environment, Priority, Store};
@@ -414,6 +416,13 @@ impl Committer {
             let [new_keys, stale_keys] =
                 [&stored, base].map(|head| Vec::from_iter(head.get_tombstone_key(&namespace.name)));
             spawn_tombstone_update(&self.cluster, &self.store, new_keys, stale_keys);
+            if let Some(update) = update_head_history(&self.store, &namespace.name, base, &stored.head) {
+                self.cluster.spawn(async move {
+                    if let Err(error) = update.await {
+                        tracing::warn!(%error, "cannot update the history of a head");
+                    }
+                });
+            }
             // This swap has taken the version that any undecided one needed.
             group.iter_mut().for_each(|pending| pending.undecided_version = None);
             let own_head = stored.head.clone();

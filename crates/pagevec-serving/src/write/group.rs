@@ -17,7 +17,7 @@ use super::operation::{Control, Operation, adopt_schema};
 use super::pending_rows::check_pending_range_delete;
 use super::pending_schema::conform_write;
 use crate::limits::Limits;
-use crate::state::{Head, create_missing_namespace_error};
+use crate::state::{Head, check_finished_restore, create_missing_namespace_error};
 
 /// The inputs of one swap.
 pub struct Group {
@@ -119,6 +119,7 @@ impl Group {
         mut request: WriteRequest,
         evaluate_request: impl FnOnce(&WriteRequest) -> Result<Evaluation, Exclusion>,
     ) -> Result<AcceptedWrite, Exclusion> {
+        check_finished_restore(&self.name, head)?;
         if request.requires_existing_namespace && head.schema.is_none() {
             return Err(create_missing_namespace_error(&self.name).into());
         }

@@ -91,7 +91,30 @@ impl StoredReceipts {
     }
 }
 
-/// The receipts after the commit of an import.
+/// The receipts of one version, as a backup records them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BackupReceipts {
+    table: ReceiptTable,
+    /// See [`ImportReceipts::wildcard_version`].
+    wildcard_version: Option<u64>,
+}
+
+impl BackupReceipts {
+    /// Reads the receipts that a restore of `pinned` must have.
+    pub(crate) async fn read_archives(artifacts: &Artifacts, pinned: &Head) -> Result<Self> {
+        let mut head = Head::default();
+        head.restore_import_receipts(pinned);
+        let stored = StoredReceipts::read_archives(artifacts, &head).await?;
+        let lost_version = stored.get_lost_archive_id().map(get_epoch);
+        Ok(Self {
+            table: stored.settled,
+            wildcard_version: head.import_receipts.wildcard_version.max(lost_version),
+        })
+    }
+}
+
+/// The receipts after the commit of an import, or after a step of a restore has begun.
 pub(super) struct ReceiptUpdate {
     receipts: ImportReceipts,
     new_tables: Vec<(ArtifactId, ReceiptTable)>,
@@ -105,6 +128,12 @@ impl ReceiptUpdate {
         base: &Head,
         operation: &Operation,
     ) -> Result<Option<Self>> {
+        if base.restore.is_some() {
+            let Operation::Control(Control::Restore(change)) = operation else { return Ok(None) };
+            return Ok(change
+                .find_new_receipts(base)
+                .map(|receipts| Self::from_backup(artifacts, base, receipts)));
+        }
         let Operation::Control(Control::CommitImport { job_id, content, reimport_after, .. }) = operation
         else {
             return Ok(None);
@@ -178,6 +207,14 @@ impl ReceiptUpdate {
             content.digests.iter().flatten().map(|&digest| (digest, receipt)).collect(),
         );
         Ok(Some(update))
+    }
+
+    fn from_backup(artifacts: &Artifacts, base: &Head, backup: &BackupReceipts) -> Self {
+        let receipts = ImportReceipts { wildcard_version: backup.wildcard_version, ..Default::default() };
+        let mut update = Self { receipts, new_tables: Vec::new() };
+        let id = make_artifact_id(base.version + 1, artifacts.store.get_environment().draw_u64());
+        update.add_archive(ReceiptArchive { id, ..Default::default() }, backup.table.clone());
+        update
     }
 
     fn add_archive(&mut self, archive: ReceiptArchive, table: ReceiptTable) {

@@ -17,11 +17,13 @@ use super::import_jobs::{
 };
 use super::import_receipts::ImportContent;
 use super::log_uploader::UploadedWrite;
+use super::restore::RestoreChange;
 use super::retention::RetentionChange;
 use crate::limits::Limits;
 use crate::state::{
-    ConflictPolicy, Head, ImportState, JobKind, check_readable_namespace, create_missing_job_error,
-    create_missing_namespace_error, find_import, find_snapshot, list_committed_imports,
+    ConflictPolicy, Head, ImportState, JobKind, check_finished_restore, check_readable_namespace,
+    create_missing_job_error, create_missing_namespace_error, find_import, find_snapshot,
+    list_committed_imports,
 };
 
 /// These bound the size of the head. An import holds two schemas, and one import of the largest schema fits.
@@ -82,6 +84,7 @@ pub enum Control {
         job_id: u64,
     },
     Copy(CopyChange),
+    Restore(RestoreChange),
     ExtendImportSchema {
         job_id: u64,
         schema: Schema,
@@ -225,7 +228,11 @@ impl Control {
     pub fn apply(&self, name: &str, head: &mut Head, now_ms: u64, limits: &Limits) -> Result<()> {
         let version = head.version;
         head.log_only_until_ms = None;
+        if matches!(self, Self::BeginImport(_) | Self::Copy(_)) {
+            check_finished_restore(name, head)?;
+        }
         match self {
+            Self::Restore(change) => change.apply(name, head, now_ms, limits)?,
             Self::Retention(change) => change.apply(name, head, now_ms, limits)?,
             Self::BeginImport(request) => request.apply(head, now_ms, limits)?,
             Self::Copy(change) => change.apply(head, now_ms, limits)?,

@@ -7,8 +7,12 @@ use pagevec_error::{Error, ErrorCode, Result};
 use serde::{Deserialize, Serialize};
 
 use super::operation::advance_update_time;
+use super::restore::discard_restore;
 use crate::limits::Limits;
-use crate::state::{Head, JobKind, create_missing_namespace_error, find_snapshot, list_committed_imports};
+use crate::state::{
+    Head, JobKind, check_finished_restore, create_missing_namespace_error, find_snapshot,
+    list_committed_imports,
+};
 
 /// Starts the name of each snapshot that a namespace deletion has made.
 pub const DELETION_SNAPSHOT_PREFIX: &str = "deleted-";
@@ -44,8 +48,14 @@ pub enum RetentionChange {
 impl RetentionChange {
     /// Applies the change to `head`, whose version is already that of the swap.
     pub(super) fn apply(&self, name: &str, head: &mut Head, now_ms: u64, limits: &Limits) -> Result<()> {
+        let was_restoring = head.restore.is_some();
+        match self {
+            Self::DeleteNamespace { .. } if was_restoring => discard_restore(head, now_ms),
+            Self::Purge => {}
+            _ => check_finished_restore(name, head)?,
+        }
         let has_schema = head.schema.is_some();
-        if !has_schema {
+        if !has_schema && !was_restoring {
             self.check_missing_namespace(name, head)?;
         }
         head.is_provisional &= !matches!(self, Self::CreateSnapshot { .. } | Self::RestoreSnapshot { .. });
@@ -59,7 +69,9 @@ impl RetentionChange {
                     add_deletion_snapshot(head, now_ms, now_ms + retention_ms);
                 }
             }
-            Self::CreateSnapshot { snapshot_name } => create_snapshot(name, head, snapshot_name, now_ms)?,
+            Self::CreateSnapshot { snapshot_name } => {
+                create_snapshot(name, head, Pin::new(head.version - 1, Some(snapshot_name.clone()), now_ms))?;
+            }
             Self::ReleaseSnapshot { snapshot_name, pinned_version } => {
                 let (job_id, pin) = find_snapshot(name, head, snapshot_name)?;
                 // Each creation publishes a version, so no two snapshots ever pin the same one.
@@ -110,18 +122,18 @@ fn list_permanent_names(head: &Head) -> Vec<&str> {
     head.list_snapshots().filter(|(_, job, _)| job.expires_at_ms.is_none()).map(|(name, ..)| name).collect()
 }
 
-fn add_snapshot(head: &mut Head, snapshot_name: String, now_ms: u64, expires_at_ms: Option<u64>) {
-    let kind = JobKind::Pin(Pin::new(head.version - 1, Some(snapshot_name), now_ms));
-    head.jobs.push(Job { id: head.version, expires_at_ms, kind });
+fn add_snapshot(head: &mut Head, pin: Pin, expires_at_ms: Option<u64>) {
+    head.jobs.push(Job { id: head.version, expires_at_ms, kind: JobKind::Pin(pin) });
 }
 
-fn create_snapshot(name: &str, head: &mut Head, snapshot_name: &str, now_ms: u64) -> Result<()> {
+pub(super) fn create_snapshot(name: &str, head: &mut Head, pin: Pin) -> Result<()> {
+    let snapshot_name = pin.name.as_deref().unwrap_or_default();
     let message = if let Ok((_, pin)) = find_snapshot(name, head, snapshot_name) {
         format!("namespace {name:?} already has the snapshot {snapshot_name:?}, of version {}", pin.version)
     } else if list_permanent_names(head).len() >= MAX_SNAPSHOT_COUNT {
         format!("namespace {name:?} has reached the limit of {MAX_SNAPSHOT_COUNT} snapshots")
     } else {
-        add_snapshot(head, snapshot_name.to_owned(), now_ms, None);
+        add_snapshot(head, pin, None);
         return Ok(());
     };
     Err(Error::new(ErrorCode::Conflict, message))
@@ -143,13 +155,15 @@ fn delete_namespace(name: &str, head: &mut Head, now_ms: u64) -> Result<()> {
         discarded_at_ms: Some(now_ms),
         deleted_at_ms: Some(now_ms),
         purge: head.purge.clone(),
+        origin_time_ms: Some(head.get_origin_time_ms()),
         ..Head::default()
     };
     Ok(())
 }
 
 fn add_deletion_snapshot(head: &mut Head, now_ms: u64, expires_at_ms: u64) {
-    add_snapshot(head, format!("{DELETION_SNAPSHOT_PREFIX}{}", head.version), now_ms, Some(expires_at_ms));
+    let snapshot_name = format!("{DELETION_SNAPSHOT_PREFIX}{}", head.version);
+    add_snapshot(head, Pin::new(head.version - 1, Some(snapshot_name), now_ms), Some(expires_at_ms));
     head.jobs.drain(..head.jobs.len().saturating_sub(MAX_DELETION_SNAPSHOT_COUNT));
 }
 

@@ -147,6 +147,9 @@ impl NamespaceModel {
     /// Returns the mutations other than writes and restores whose effect distinguishes `version` from its base.
     pub fn list_control_effects(&self, version: u64) -> Vec<Mutation> {
         let (base, head) = (self.retention.get_head(version - 1), self.retention.get_head(version));
+        if base.restore.is_some() {
+            return Vec::new();
+        }
         let mut effects =
             Vec::from_iter(subtract_snapshots(head, base).map(|(name, _)| Mutation::CreateSnapshot(name)));
         effects.extend(subtract_snapshots(base, head).map(|(snapshot_name, version)| {

@@ -55,7 +55,11 @@ impl RetentionModel {
     pub fn observe_snapshots(&mut self, name: &str, previous: &Head, head: &Head) -> Option<u64> {
         let version = head.version;
         for (snapshot_name, job, _) in previous.list_snapshots() {
-            let may_end = job.expires_at_ms.is_some() || self.released_names.contains(snapshot_name);
+            let is_abandoned =
+                previous.restore.is_some() && head.restore.is_none_or(|restore| restore.step.is_none());
+            let may_end = job.expires_at_ms.is_some()
+                || (is_abandoned && head.schema.is_none())
+                || self.released_names.contains(snapshot_name);
             assert!(
                 head.find_job(job.id).map_or(may_end, |current| current == job),
                 "version {version} of {name} has lost or changed the snapshot {snapshot_name}"
@@ -101,6 +105,18 @@ impl RetentionModel {
             ids.extend(self.contents[&pin.version].1.iter().chain([&pin.head_id]));
         }
     }
+}
+
+/// Panics if `head` begins the restore of a backup over existing rows, or if a client changes an unfinished one.
+pub(super) fn check_restore_progress(name: &str, previous: &Head, head: &Head) {
+    let Some(restore) = head.restore else { return };
+    let version = head.version;
+    assert!(
+        previous.restore.is_some() || previous.schema.is_none(),
+        "{name} was overwritten at version {version}"
+    );
+    assert!(head.log.is_empty(), "{name} accepted a write during its restore, at version {version}");
+    assert!(head.schema.is_none() || version > restore.backup_version, "{name} reuses the version {version}");
 }
 
 impl NamespaceModel {

@@ -30,6 +30,7 @@ mod purge_proofs;
 mod purges;
 mod queries;
 mod relays;
+mod restores;
 mod retention;
 mod retries;
 mod review_queries;

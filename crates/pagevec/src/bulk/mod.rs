@@ -2,6 +2,7 @@
 //!
 //! The commands convert between files and parts, which are encoded row batches. Nodes never open a user's file.
 
+mod backup;
 mod bucket;
 mod export;
 mod formats;
@@ -14,11 +15,16 @@ mod protocol;
 mod routes;
 mod transfer_window;
 
+pub use backup::{BackupArguments, RestoreArguments, run_backup, run_restore};
 pub use export::{ExportArguments, run_export};
 #[cfg(feature = "test-support")]
 pub use import::read_file_rows;
 pub use import::{ImportArguments, run_import};
-pub use routes::list_routes;
+
+/// Returns the routes of imports, exports, backups and restores.
+pub fn list_routes() -> Vec<crate::http::Route> {
+    routes::list_routes().into_iter().chain(backup::routes::list_routes()).collect()
+}
 
 /// Runs blocking or CPU-heavy work off the I/O threads. It starts at once, before the future is polled.
 fn run_blocking<T: Send + 'static>(

@@ -34,13 +34,20 @@ const UPLOAD_MEMORY_DIVISOR: u64 = 4;
 #[derive(Clone, Debug, clap::Args)]
 pub struct TransferArguments {
     #[command(flatten)]
-    pub client: ClientArguments,
+    pub pool: PoolArguments,
     /// Name of the namespace
     #[arg(long, value_name = "NAME")]
     pub namespace: String,
     /// Parts in transfer at a time
     #[arg(long, value_name = "COUNT", default_value = "8")]
     pub concurrency: NonZeroUsize,
+}
+
+/// Flags that select the nodes of a bulk command.
+#[derive(Clone, Debug, clap::Args)]
+pub struct PoolArguments {
+    #[command(flatten)]
+    pub client: ClientArguments,
     /// Send every request to --url, instead of to the cluster's indexers
     #[arg(long)]
     pub no_discovery: bool,
@@ -51,8 +58,12 @@ pub struct TransferArguments {
 
 impl TransferArguments {
     pub fn format_namespace_path(&self) -> String {
-        format!("/v1/namespaces/{}", escape_namespace(&self.namespace))
+        format_namespace_path(&self.namespace)
     }
+}
+
+pub fn format_namespace_path(namespace: &str) -> String {
+    format!("/v1/namespaces/{}", escape_namespace(namespace))
 }
 
 /// Limits the bytes of the concurrent uploads to one node. A larger upload runs alone.
@@ -137,10 +148,15 @@ pub struct NodePool {
 }
 
 impl NodePool {
-    /// Fails at once if `--url` is unreachable. Uses only `--url` if the key may not list the members, or if
-    /// their addresses are unreachable from here, as behind a load balancer.
+    /// Checks the name of the namespace, and calls [`Self::connect_to_cluster`].
     pub async fn connect(arguments: &TransferArguments) -> anyhow::Result<Self> {
         pagevec_node::check_namespace_name(&arguments.namespace)?;
+        Self::connect_to_cluster(&arguments.pool).await
+    }
+
+    /// Fails at once if `--url` is unreachable. Uses only `--url` if the key may not list the members, or if
+    /// their addresses are unreachable from here, as behind a load balancer.
+    pub async fn connect_to_cluster(arguments: &PoolArguments) -> anyhow::Result<Self> {
         let client = Client::new(&arguments.client)?;
         let members = match client.get_json::<Status>("/v1/status?page_size=1").await {
             Ok(status) if !arguments.no_discovery => select_connected_members(&client, status.members).await,

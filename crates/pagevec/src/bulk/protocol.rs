@@ -15,7 +15,7 @@ pub const MAX_PART_BYTES: usize = 64 << 20;
 pub const PARQUET_SCHEMA_KEY: &str = "pagevec.schema";
 
 /// A metric and a schema, under the field names of a write request and of namespace metadata.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct WireSchema {
     pub distance_metric: Option<String>,
     pub schema: Option<Json>,

@@ -53,15 +53,15 @@ pub fn list_routes() -> Vec<Route> {
 }
 
 #[derive(Deserialize)]
-struct JobParameters {
-    job_id: u64,
+pub(super) struct JobParameters {
+    pub job_id: u64,
     #[serde(default)]
     part_index: u32,
 }
 
-type JobPath = Result<Path<JobParameters>, PathRejection>;
+pub(super) type JobPath = Result<Path<JobParameters>, PathRejection>;
 
-fn parse_job_path(path: JobPath) -> Result<JobParameters, ApiError> {
+pub(super) fn parse_job_path(path: JobPath) -> Result<JobParameters, ApiError> {
     path.map(|path| path.0).map_err(|rejection| ApiError::invalid(rejection.body_text()))
 }
 

@@ -34,6 +34,10 @@ pub enum Command {
     Import(Box<crate::bulk::ImportArguments>),
     /// Write the rows of one version as Parquet
     Export(crate::bulk::ExportArguments),
+    /// Copy all namespaces and snapshots to a directory or bucket. A repeated backup adds only the changes
+    Backup(crate::bulk::BackupArguments),
+    /// Create the namespaces and snapshots of a backup that the cluster lacks
+    Restore(crate::bulk::RestoreArguments),
     /// Show nodes, namespaces, versions, recall and backlog
     Status(status::StatusArguments),
     /// Replace a missing, corrupt or rolled-back head of a namespace
@@ -61,6 +65,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         ),
         Command::Import(arguments) => run_future(None, crate::bulk::run_import(*arguments)),
         Command::Export(arguments) => run_future(None, crate::bulk::run_export(arguments)),
+        Command::Backup(arguments) => run_future(None, crate::bulk::run_backup(arguments)),
+        Command::Restore(arguments) => run_future(None, crate::bulk::run_restore(arguments)),
         Command::Status(arguments) => run_future(Some(NonZeroUsize::MIN), status::run_status(arguments)),
         Command::RecoverHead(arguments) => {
             run_future(Some(NonZeroUsize::MIN), recover_head::run_recover_head(arguments))

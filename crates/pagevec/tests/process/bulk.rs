@@ -1,6 +1,7 @@
 //! `pagevec import`, `pagevec export` and their routes against running nodes.
 
 mod abandoned_jobs;
+mod backups;
 mod equal_commands;
 mod faults;
 mod listings;

@@ -11,8 +11,11 @@ use crate::support::{Node, Reply, start_store};
 const READER_KEY: &str = "dummy-reader-key-0000";
 const WRITER_KEY: &str = "dummy-writer-key-0000";
 /// axum cannot list a router's paths, so they are read from the source.
-const ROUTE_SOURCES: [&str; 2] =
-    [include_str!("../../src/http/routes/mod.rs"), include_str!("../../src/bulk/routes.rs")];
+const ROUTE_SOURCES: [&str; 3] = [
+    include_str!("../../src/http/routes/mod.rs"),
+    include_str!("../../src/bulk/routes.rs"),
+    include_str!("../../src/bulk/backup/routes.rs"),
+];
 
 fn load_paths() -> serde_json::Map<String, Json> {
     let document: Json = serde_norway::from_str(include_str!("../../../../docs/openapi.yaml")).unwrap();

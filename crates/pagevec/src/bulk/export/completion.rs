@@ -32,7 +32,7 @@ pub struct Completion {
 type ExportSource = (String, String, Option<String>);
 
 fn identify_source(transfer: &TransferArguments, snapshot: &Option<String>) -> ExportSource {
-    (transfer.client.url.origin().ascii_serialization(), transfer.namespace.clone(), snapshot.clone())
+    (transfer.pool.client.url.origin().ascii_serialization(), transfer.namespace.clone(), snapshot.clone())
 }
 
 /// A bucket has no record, because a command can be killed during its deletion as well as during the release.

@@ -25,9 +25,8 @@ use tempfile::NamedTempFile;
 
 use self::changes::find_changed_parts;
 use self::completion::Completion;
-use self::directory::{
-    OutputDirectory, create_hidden_file, has_other_export, identify_local_output, publish_file,
-};
+pub(super) use self::directory::OutputDirectory;
+use self::directory::{create_hidden_file, has_other_export, identify_local_output, publish_file};
 use self::encode::create_parquet_file;
 use self::selection::{Selection, SelectionArguments};
 use super::bucket::split_bucket_url;
@@ -334,11 +333,11 @@ struct ExportJob {
     stop_signal: StopSignal,
 }
 
-type StopSignal = Shared<BoxFuture<'static, ()>>;
+pub(super) type StopSignal = Shared<BoxFuture<'static, ()>>;
 
 /// Posts `body` to `path`, and describes the new job. Releases it after a failure or `stop_signal`, with
 /// `release_unknown_job` if no response has named it.
-async fn begin_export(
+pub(super) async fn begin_export(
     pool: &NodePool,
     path: &str,
     body: serde_json::Value,

@@ -34,6 +34,22 @@ pub struct Part {
     pub vector_digest: ContentDigest,
 }
 
+impl Part {
+    /// Wraps rows that need no validation and get no receipt.
+    pub fn from_rows(rows: RowBatch, schema: Schema, input_bytes: u64, path: &str) -> Self {
+        Self {
+            rows,
+            schema,
+            has_implicit_ids: false,
+            input_bytes,
+            file_index: 0,
+            path: path.into(),
+            row_digest: ContentDigest::EMPTY,
+            vector_digest: ContentDigest::EMPTY,
+        }
+    }
+}
+
 /// The state that validation carries from one chunk to the next.
 pub struct PartBuilder {
     schema: Option<Schema>,

@@ -81,6 +81,23 @@ impl ImportJob {
         // A retry must get the job of the first attempt, even if an equal command has finished it meanwhile.
         let BeginImportResponse { import_id, max_part_bytes } =
             pool.post_keyed_json(&imports_path, &request).await?;
+        let job = Self::attach_to_job(pool, namespace_path, import_id, initial_schema, max_part_bytes).await;
+        Ok(Self {
+            joined_import_ids: [request.joined_import_ids, vec![import_id]].concat(),
+            has_part_layout: part_layout == Some(job.max_part_bytes as u64),
+            ..job
+        })
+    }
+
+    /// Continues the open job `import_id`, with parts of at most `max_part_bytes`. A [`PartMismatch`] cancels it.
+    pub async fn attach_to_job(
+        pool: NodePool,
+        namespace_path: &str,
+        import_id: u64,
+        initial_schema: Schema,
+        max_part_bytes: usize,
+    ) -> Self {
+        let imports_path = format!("{namespace_path}/imports");
         let path = format!("{imports_path}/{import_id}");
         // Any node can get any part.
         let states = pool.get_json_from_each_node(&path).await;
@@ -90,15 +107,15 @@ impl ImportJob {
         });
         let max_part_bytes = limits.fold(max_part_bytes, usize::min);
         let max_part_bytes = max_part_bytes.saturating_sub(ENCODING_OVERHEAD_BYTES).min(MAX_UPLOAD_BYTES);
-        Ok(Self {
+        Self {
             pool,
             imports_path,
             path,
-            joined_import_ids: [request.joined_import_ids, vec![import_id]].concat(),
+            joined_import_ids: vec![import_id],
             initial_schema,
             max_part_bytes,
-            has_part_layout: part_layout == Some(max_part_bytes as u64),
-        })
+            has_part_layout: true,
+        }
     }
 
     pub async fn get_state(&self) -> anyhow::Result<ImportState> {

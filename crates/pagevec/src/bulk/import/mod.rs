@@ -31,9 +31,11 @@ use futures::{StreamExt, TryStreamExt};
 use pagevec_index::Schema;
 use sha2::{Digest, Sha256};
 
+pub(super) use self::builder::Part;
 use self::commit_logs::find_log_mismatch;
 use self::files::{remove_markers, resolve_files};
-use self::job::{ImportJob, PartMismatch};
+pub(super) use self::job::ImportJob;
+use self::job::PartMismatch;
 use self::partitions::list_path_values;
 use self::parts::{PartStream, read_parts};
 use self::receipts::check_wildcard_receipt;

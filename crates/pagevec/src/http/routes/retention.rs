@@ -39,6 +39,7 @@ fn describe_snapshot(snapshot: SnapshotDescription) -> JsonValue {
     json!({
         "name": snapshot.name,
         "index_version": snapshot.version,
+        "original_index_version": snapshot.original_version,
         "created_at": format_time(snapshot.created_at_ms),
         "expires_at": snapshot.expires_at_ms.map(format_time),
     })

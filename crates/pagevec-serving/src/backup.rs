@@ -1,0 +1,121 @@
+//! What a backup reads besides the rows, and the requests of a restore. See `journal/backups.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_catalog::{Job, RecoveryError, RestoreProgress};
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_storage::{Priority, seal};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::artifacts::Artifacts;
+use crate::head::recover_head;
+use crate::retention::{RetentionService, check_snapshot_name};
+use crate::state::{Head, check_readable_namespace, create_missing_job_error};
+use crate::write::{BackupReceipts, BackupSnapshot, RestoreChange};
+
+/// Leaves room for the versions that follow a restore.
+const MAX_BACKUP_VERSION: u64 = 1 << 62;
+const MAX_RECOVERY_COUNT: usize = 8;
+const RECOVERY_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// The state of a namespace name, which need not exist.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupStatus {
+    /// The current version, or 0 if the name was never used.
+    pub version: u64,
+    /// Whether clients can read the namespace.
+    pub is_readable: bool,
+    /// See [`Head::get_origin_time_ms`].
+    pub origin_time_ms: u64,
+    /// The version of the last purge, or 0.
+    pub purge_version: u64,
+    /// Those that do not expire, oldest first.
+    pub snapshots: Vec<BackupSnapshot>,
+    /// Set during a restore.
+    pub restore: Option<RestoreProgress>,
+}
+
+impl BackupStatus {
+    fn new(name: &str, head: &Head) -> Self {
+        let snapshots = head.list_snapshots().filter(|(_, job, _)| job.expires_at_ms.is_none());
+        let snapshots = snapshots.map(|(name, _, pin)| BackupSnapshot {
+            name: name.to_owned(),
+            version: pin.version,
+            original_version: pin.original_version.unwrap_or(pin.version),
+            created_at_ms: pin.created_at_ms,
+        });
+        Self {
+            version: head.version,
+            is_readable: head.schema.is_some() && check_readable_namespace(name, head).is_ok(),
+            origin_time_ms: head.get_origin_time_ms(),
+            purge_version: head.purge.requested_version,
+            snapshots: snapshots.collect(),
+            restore: head.restore,
+        }
+    }
+}
+
+/// The state of an exported version, besides its schema and its rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionMetadata {
+    /// Two versions of a namespace with the same value have the same rows.
+    pub content_id: u64,
+    /// Wall-clock time of the write that created the namespace.
+    pub created_at_ms: u64,
+    /// What the imports have committed.
+    pub receipts: BackupReceipts,
+}
+
+impl RetentionService {
+    /// Describes the current version of `name`.
+    pub async fn get_backup_status(&self, name: &str) -> Result<BackupStatus> {
+        let head = self.head_reader.confirm_durable_head(&self.namespaces.open(name)?).await?;
+        Ok(BackupStatus::new(name, &head))
+    }
+
+    /// Describes the version that the export `job_id` pins.
+    pub async fn get_version_metadata(&self, name: &str, job_id: u64) -> Result<VersionMetadata> {
+        let current = self.confirm_head(name).await?;
+        let pin = current.find_job(job_id).and_then(Job::get_pin).filter(|pin| pin.name.is_none());
+        let head: Head =
+            pin.ok_or_else(|| create_missing_job_error(job_id))?.read_head(&self.store, name).await?;
+        let artifacts = Artifacts::new(&self.store, &Arc::from(name), Priority::Background);
+        let content = (head.deleted_at_ms, head.created_at_ms, &head.schema, head.updated_at_ms);
+        Ok(VersionMetadata {
+            content_id: xxh3_64(&seal("", &content)),
+            created_at_ms: head.created_at_ms,
+            receipts: BackupReceipts::read_archives(&artifacts, &head).await?,
+        })
+    }
+
+    /// Commits one request of a restore, and returns the state after it.
+    pub async fn change_restore(&self, name: &str, change: RestoreChange) -> Result<BackupStatus> {
+        match &change {
+            RestoreChange::Begin { backup_version, .. } if *backup_version > MAX_BACKUP_VERSION => {
+                let message =
+                    format!("backup_version is {backup_version}, and the limit is {MAX_BACKUP_VERSION}");
+                return Err(Error::new(ErrorCode::InvalidInput, message));
+            }
+            RestoreChange::AddSnapshot { snapshot, .. } => check_snapshot_name(&snapshot.name)?,
+            _ => {}
+        }
+        self.commit_client.commit_control(&self.namespaces.open(name)?, change.into()).await?;
+        for _ in 0..MAX_RECOVERY_COUNT {
+            let status = self.get_backup_status(name).await?;
+            if status.restore.is_none_or(|progress| progress.has_skipped_versions(status.version)) {
+                return Ok(status);
+            }
+            // A commit raises the version by one, and only a recovery by more.
+            match recover_head(&self.store, name, false).await {
+                Ok(_) => {}
+                Err(RecoveryError::Store(error)) => return Err(error.into()),
+                Err(_) => tokio::time::sleep(RECOVERY_RETRY_DELAY).await,
+            }
+        }
+        let message =
+            format!("other commits keep the restore from raising the version of namespace {name:?}");
+        Err(Error::new(ErrorCode::Overloaded, message))
+    }
+}

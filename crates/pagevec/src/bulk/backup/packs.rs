@@ -1,0 +1,232 @@
+//! A *pack* is two immutable files: rows, and their content hashes in the same order.
+//!
+//! The names of fields and files are the stored format: see `docs/internals/format.md`.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use futures::StreamExt;
+use pagevec_index::{RowBatch, RowDigest};
+use pagevec_storage::{seal, unseal};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::bulk::export::OutputDirectory;
+use crate::bulk::run_blocking;
+
+/// A pack is stored once its rows reach this size. A purge rewrites whole packs.
+const MIN_PACK_BYTES: usize = 16 << 20;
+const PARALLEL_WRITE_COUNT: usize = 4;
+const PARALLEL_DIGEST_READ_COUNT: usize = 32;
+pub const ROWS_SUFFIX: &str = ".rows";
+pub const DIGESTS_SUFFIX: &str = ".digests";
+
+/// Describes the file with the rows of a pack.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pack {
+    pub row_count: u32,
+    pub byte_count: u64,
+    checksum: u64,
+}
+
+/// The content of the second file, which is stored after the first. So it can be used without an index.
+#[derive(Serialize, Deserialize)]
+pub struct PackDigests {
+    pub pack: Pack,
+    content_hashes: Vec<u128>,
+}
+
+/// Returns the part of a pack's name that identifies its namespace.
+pub fn format_namespace_tag(namespace: &str) -> String {
+    format!("{:016x}", xxh3_64(namespace.as_bytes()))
+}
+
+pub fn compute_content_hashes(rows: &RowBatch) -> Vec<u128> {
+    let hash_row = |index| RowDigest::new(&rows.ids[index], rows.get_vector(index), &rows.attributes[index]);
+    (0..rows.len()).map(|index| hash_row(index).content_hash).collect()
+}
+
+impl Pack {
+    /// Reads the rows at `positions` of the pack `name`.
+    pub async fn read_rows(
+        self,
+        directory: &OutputDirectory,
+        name: &str,
+        positions: RoaringBitmap,
+    ) -> anyhow::Result<RowBatch> {
+        let decode = move |content: &[u8]| {
+            ensure!(xxh3_64(content) == self.checksum, "its checksum differs from that in the index");
+            let mut rows = RowBatch::decode(content)?;
+            rows.retain_rows(|position| positions.contains(position as u32));
+            Ok(rows)
+        };
+        directory.read_verified(&format!("{name}{ROWS_SUFFIX}"), self.byte_count, decode).await
+    }
+}
+
+impl PackDigests {
+    /// Reads the file of the pack `name`, which has `size` bytes.
+    pub async fn read_digests(directory: &OutputDirectory, name: &str, size: u64) -> anyhow::Result<Self> {
+        let context = name.to_owned();
+        let decode = move |content: &[u8]| Ok(unseal(&context, content)?);
+        directory.read_verified(&format!("{name}{DIGESTS_SUFFIX}"), size, decode).await
+    }
+}
+
+/// Takes 24 bytes, because an array needs no alignment.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct RowLocation {
+    content_hash: [u8; 16],
+    pack_index: u32,
+    position: u32,
+}
+
+/// Finds the rows of some packs by their content hashes.
+pub struct RowLocator {
+    pack_names: Vec<String>,
+    /// Sorted.
+    locations: Vec<RowLocation>,
+}
+
+impl RowLocator {
+    /// Reads the digests of `packs`.
+    pub async fn read_locations(
+        directory: &OutputDirectory,
+        packs: &BTreeMap<String, StoredPack>,
+    ) -> anyhow::Result<Self> {
+        let mut locations =
+            Vec::with_capacity(packs.values().map(|stored| stored.pack.row_count as usize).sum());
+        let reads = futures::stream::iter(packs)
+            .map(|(name, stored)| PackDigests::read_digests(directory, name, stored.digest_bytes));
+        let mut reads = reads.buffered(PARALLEL_DIGEST_READ_COUNT).zip(futures::stream::iter(0..));
+        while let Some((digests, pack_index)) = reads.next().await {
+            let digests = digests.context("if a file is damaged, delete it, and repeat the backup")?;
+            locations.extend(digests.content_hashes.iter().zip(0..).map(|(hash, position)| RowLocation {
+                content_hash: hash.to_le_bytes(),
+                pack_index,
+                position,
+            }));
+        }
+        let pack_names = packs.keys().cloned().collect();
+        run_blocking(move || {
+            locations.sort_unstable();
+            Ok(Self { pack_names, locations })
+        })
+        .await
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.locations.is_empty()
+    }
+
+    /// Returns the name of a pack with the row, and its position there.
+    pub fn find_row(&self, content_hash: u128) -> Option<(&str, u32)> {
+        let key = content_hash.to_le_bytes();
+        let index = self.locations.binary_search_by_key(&key, |location| location.content_hash).ok()?;
+        let RowLocation { pack_index, position, .. } = self.locations[index];
+        Some((&self.pack_names[pack_index as usize], position))
+    }
+}
+
+/// A pack of which both files exist.
+#[derive(Clone, Copy)]
+pub struct StoredPack {
+    pub pack: Pack,
+    pub digest_bytes: u64,
+}
+
+/// The rows of a pack that is not stored yet.
+struct OpenPack {
+    name: String,
+    rows: RowBatch,
+    content_hashes: Vec<u128>,
+    byte_count: usize,
+}
+
+impl OpenPack {
+    async fn store_files(self, directory: Arc<OutputDirectory>) -> anyhow::Result<(String, StoredPack)> {
+        let Self { name, rows, content_hashes, .. } = self;
+        let (content, pack) = run_blocking(move || {
+            let content = rows.encode();
+            let pack = Pack {
+                row_count: rows.len() as u32,
+                byte_count: content.len() as u64,
+                checksum: xxh3_64(&content),
+            };
+            Ok((content, pack))
+        })
+        .await?;
+        directory.create_file(&format!("{name}{ROWS_SUFFIX}"), content).await?;
+        let digests = seal(&name, &PackDigests { pack, content_hashes });
+        let digest_bytes = digests.len() as u64;
+        directory.create_file(&format!("{name}{DIGESTS_SUFFIX}"), digests.into()).await?;
+        Ok((name, StoredPack { pack, digest_bytes }))
+    }
+}
+
+/// Collects rows of one namespace into new packs.
+pub struct PackWriter {
+    directory: Arc<OutputDirectory>,
+    name_prefix: String,
+    open_pack: Option<OpenPack>,
+    writes: JoinSet<anyhow::Result<(String, StoredPack)>>,
+    stored_packs: BTreeMap<String, StoredPack>,
+}
+
+impl PackWriter {
+    pub fn new(directory: Arc<OutputDirectory>, generation: u64, namespace: &str) -> Self {
+        let name_prefix = format!("{generation:08}-{}", format_namespace_tag(namespace));
+        Self {
+            directory,
+            name_prefix,
+            open_pack: None,
+            writes: JoinSet::new(),
+            stored_packs: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the name of the pack that gets `rows`, and their positions in it.
+    pub async fn append_rows(
+        &mut self,
+        rows: RowBatch,
+        content_hashes: Vec<u128>,
+    ) -> anyhow::Result<(String, Range<u32>)> {
+        let is_full =
+            |pack: &mut OpenPack| pack.byte_count >= MIN_PACK_BYTES || pack.rows.dimension != rows.dimension;
+        if let Some(pack) = self.open_pack.take_if(is_full) {
+            self.wait_for_writes(PARALLEL_WRITE_COUNT - 1).await?;
+            self.writes.spawn(pack.store_files(self.directory.clone()));
+        }
+        let pack = self.open_pack.get_or_insert_with(|| OpenPack {
+            name: format!("{}-{:016x}", self.name_prefix, rand::random::<u64>()),
+            rows: RowBatch::new(rows.dimension),
+            content_hashes: Vec::new(),
+            byte_count: 0,
+        });
+        let start = pack.rows.len() as u32;
+        pack.byte_count += rows.get_memory_bytes();
+        pack.rows.append(rows);
+        pack.content_hashes.extend(content_hashes);
+        Ok((pack.name.clone(), start..pack.rows.len() as u32))
+    }
+
+    async fn wait_for_writes(&mut self, max_remaining_count: usize) -> anyhow::Result<()> {
+        while self.writes.len() > max_remaining_count {
+            self.stored_packs.extend(self.writes.join_next().await.transpose()?.transpose()?);
+        }
+        Ok(())
+    }
+
+    /// Stores the remaining rows, and returns all new packs.
+    pub async fn finish_packs(mut self) -> anyhow::Result<BTreeMap<String, StoredPack>> {
+        if let Some(pack) = self.open_pack.take() {
+            self.writes.spawn(pack.store_files(self.directory.clone()));
+        }
+        self.wait_for_writes(0).await?;
+        Ok(self.stored_packs)
+    }
+}

@@ -1,0 +1,202 @@
+//! `pagevec restore`: one import for each distinct version of a namespace, while clients cannot read it.
+
+use std::path::Path;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use anyhow::{Context, ensure};
+use futures::StreamExt;
+use pagevec_node::{BackupSnapshot, BackupStatus, RestoreChange, RestoreProgress};
+use pagevec_storage::seal;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::catalog::{Catalog, NamespaceRecord, VersionRecord};
+use super::{PARALLEL_NAMESPACE_COUNT, SharedArguments, report_failures};
+use crate::bulk::bucket::split_bucket_url;
+use crate::bulk::export::OutputDirectory;
+use crate::bulk::import::{ImportJob, Part};
+use crate::bulk::node_pool::{NodePool, format_namespace_path};
+use crate::bulk::protocol::{ImportState, MAX_PART_BYTES};
+use crate::output::print_line;
+
+#[derive(Debug, clap::Args)]
+pub struct RestoreArguments {
+    /// The directory of a backup, which may be s3://BUCKET/PREFIX
+    source: String,
+    /// Restore only this namespace. Repeat the flag for several
+    #[arg(long = "namespace", value_name = "NAME")]
+    namespaces: Vec<String>,
+    /// Restore those namespaces even if they have been deleted in this cluster since the backup
+    #[arg(long, requires = "namespaces")]
+    undo_deletion: bool,
+    #[command(flatten)]
+    shared: SharedArguments,
+}
+
+/// Restores the namespaces of a backup that the cluster lacks.
+pub async fn run_restore(arguments: RestoreArguments) -> anyhow::Result<()> {
+    let RestoreArguments { source, namespaces, undo_deletion, shared } = arguments;
+    let start_time = Instant::now();
+    ensure!(
+        split_bucket_url(&source).is_some() || Path::new(&source).is_dir(),
+        "{source} is not a directory"
+    );
+    let describe_failure = || format!("cannot read the backup in {source}");
+    let directory = &OutputDirectory::open(&source, &shared.connection).with_context(describe_failure)?;
+    let catalog = Catalog::read_catalog(directory).await.with_context(describe_failure)?;
+    let backup = catalog.and_then(|(catalog, _)| catalog.last_backup);
+    let backup = backup.with_context(|| format!("{source} has no complete backup"))?;
+    let mut index = backup.read_index(directory).await.with_context(describe_failure)?;
+    for name in &namespaces {
+        ensure!(index.contains_key(name), "the backup in {source} has no namespace {name:?}");
+    }
+    index.retain(|name, _| namespaces.is_empty() || namespaces.contains(name));
+    let pool = &NodePool::connect_to_cluster(&shared.pool).await?;
+    let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(backup.time_ms));
+    print_line!("restoring the backup of {time}");
+    let concurrency = shared.concurrency.get();
+    let outcomes = futures::stream::iter(&index).map(async |(name, record)| {
+        let restore =
+            NamespaceRestore { pool, directory, path: format_namespace_path(name), record, concurrency };
+        match restore.restore_namespace(undo_deletion).await {
+            Ok(description) => {
+                print_line!("{name}: {description}");
+                None
+            }
+            Err(error) => Some((name.clone(), error)),
+        }
+    });
+    let failures: Vec<_> = outcomes.buffer_unordered(PARALLEL_NAMESPACE_COUNT).collect().await;
+    report_failures(
+        &Vec::from_iter(failures.into_iter().flatten()),
+        "remove the cause, and repeat the command",
+    )?;
+    print_line!(
+        "finished the restore of {} namespaces in {:.1} s",
+        index.len(),
+        start_time.elapsed().as_secs_f64()
+    );
+    Ok(())
+}
+
+/// One import, and the snapshots that have its content.
+struct Step<'a> {
+    version: &'a VersionRecord,
+    snapshots: Vec<&'a BackupSnapshot>,
+}
+
+/// The last step has the current version.
+fn plan_steps(record: &NamespaceRecord) -> Vec<Step<'_>> {
+    let snapshots = record.snapshots.iter().map(|(snapshot, version)| (Some(snapshot), version));
+    let mut steps = Vec::<Step>::new();
+    for (snapshot, version) in snapshots.chain([(None, &record.current)]) {
+        let has_same_content = |step: &&mut Step| {
+            step.version.rows == version.rows
+                && step.version.schema == version.schema
+                && step.version.metadata.receipts == version.metadata.receipts
+        };
+        match steps.last_mut().filter(has_same_content) {
+            Some(step) => step.snapshots.extend(snapshot),
+            None => steps.push(Step { version, snapshots: Vec::from_iter(snapshot) }),
+        }
+    }
+    steps
+}
+
+struct NamespaceRestore<'a> {
+    pool: &'a NodePool,
+    directory: &'a OutputDirectory,
+    path: String,
+    record: &'a NamespaceRecord,
+    concurrency: usize,
+}
+
+impl NamespaceRestore<'_> {
+    async fn send_change(&self, change: RestoreChange) -> anyhow::Result<BackupStatus> {
+        self.pool.post_json(&format!("{}/restore", self.path), &change).await
+    }
+
+    /// Like [`Self::send_change`], for a change after which the restore continues.
+    async fn advance_restore(&self, change: RestoreChange) -> anyhow::Result<RestoreProgress> {
+        self.send_change(change).await?.restore.context("another request has ended the restore")
+    }
+
+    /// Returns a description of the outcome.
+    async fn restore_namespace(&self, undoes_deletion: bool) -> anyhow::Result<String> {
+        let &NamespaceRecord { origin_time_ms, version: backup_version, .. } = self.record;
+        let status: BackupStatus = self.pool.get_json(&format!("{}/backup", self.path)).await?;
+        if status.restore.is_none()
+            && status.origin_time_ms == origin_time_ms
+            && status.version >= backup_version
+        {
+            if status.is_readable {
+                return Ok(format!("the cluster has a successor of its {}", self.record.describe_content()));
+            }
+            if !undoes_deletion {
+                return Ok("skipped, because it was deleted after the backup; see --undo-deletion".to_owned());
+            }
+        }
+        let backup_checksum = xxh3_64(&seal("", self.record));
+        let begin = RestoreChange::Begin { backup_checksum, backup_version, origin_time_ms, undoes_deletion };
+        let progress = self.advance_restore(begin).await?;
+        ensure!(progress.backup_checksum == backup_checksum, "the restore of another backup has begun");
+        let restore_id = progress.id;
+        let steps = plan_steps(self.record);
+        let first_index = progress.step.map_or(0, |step| step.index);
+        for (step, step_index) in steps.iter().zip(0..).skip(first_index as usize) {
+            self.import_version(step.version, restore_id, step_index).await?;
+            for &snapshot in &step.snapshots {
+                let snapshot = snapshot.clone();
+                self.advance_restore(RestoreChange::AddSnapshot { restore_id, step_index, snapshot }).await?;
+            }
+        }
+        let step_index = steps.len() as u32 - 1;
+        let created_at_ms = self.record.current.metadata.created_at_ms;
+        let finish = RestoreChange::Finish { restore_id, step_index, origin_time_ms, created_at_ms };
+        let version = self.send_change(finish).await?.version;
+        Ok(format!("restored {} as version {version}", self.record.describe_content()))
+    }
+
+    /// Begins or resumes the import of a step, and waits for its publication.
+    async fn import_version(
+        &self,
+        version: &VersionRecord,
+        restore_id: u64,
+        step_index: u32,
+    ) -> anyhow::Result<()> {
+        let schema = version.schema.parse_schema()?;
+        let declaration = schema.clone().into();
+        let receipts = version.metadata.receipts.clone();
+        let begin = RestoreChange::BeginStep { restore_id, step_index, declaration, receipts };
+        let progress = self.advance_restore(begin).await?;
+        let step = progress.step.filter(|step| progress.id == restore_id && step.index == step_index);
+        let import_id = step.context("another command is restoring this namespace")?.import_id;
+        let job = ImportJob::attach_to_job(
+            self.pool.clone(),
+            &self.path,
+            import_id,
+            schema.clone(),
+            MAX_PART_BYTES,
+        )
+        .await;
+        if let ImportState::Uploading { parts: stored_parts, .. } = job.get_state().await? {
+            let get_pack = |name: &String| self.record.packs[name];
+            let reads = futures::stream::iter(&version.rows).map(async |(name, positions)| {
+                let pack = get_pack(name);
+                let rows = pack.read_rows(self.directory, name, positions.clone()).await?;
+                ensure!(rows.len() as u64 == positions.len(), "the pack {name} lacks rows of the index");
+                Ok(Part::from_rows(rows, schema.clone(), pack.byte_count, name))
+            });
+            let total_bytes = version.rows.keys().map(|name| get_pack(name).byte_count).sum();
+            let stored_parts = stored_parts.into_iter().collect();
+            job.upload_and_commit(
+                reads.buffered(self.concurrency),
+                stored_parts,
+                total_bytes,
+                self.concurrency,
+                None,
+            )
+            .await?;
+        }
+        job.wait_until_published().await.map(drop)
+    }
+}
