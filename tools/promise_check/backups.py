@@ -11,6 +11,7 @@ from .bucket import search_objects
 from .client import Client, wait_until
 from .cluster import RESTORE_STORE, RESTORE_TARGET, Cluster
 from .history import Event
+from .keys import ADMIN_KEY
 from .report import Report
 from .workload import Workload
 
@@ -37,7 +38,7 @@ class BackupCheck:
                 result = subprocess.run(
                     command,
                     check=False,
-                    env={},
+                    env={"PAGEVEC_API_KEY": ADMIN_KEY},
                     stdout=subprocess.PIPE,
                     stderr=log,
                     text=True,
@@ -50,7 +51,11 @@ class BackupCheck:
 
     def try_backup(self, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS) -> bool:
         start = time.monotonic()
-        if self.run_command("backup", random.choice(self.cluster.query_ports), [], timeout_seconds) is None:
+        output = (
+            self.run_command("backup", random.choice(self.cluster.query_ports), [], timeout_seconds) or ""
+        )
+        # The first backup can precede the creation of a namespace.
+        if any(f"{workload.client.namespace}: " not in output for workload in self.workloads):
             return False
         self.last_start = start
         self.report.counts["complete backups"] += 1
