@@ -79,3 +79,33 @@ Owner time in ms, in three alternating runs, before the changes above. The unfil
 | Opposed, 1% | 63-71 | 35-39 |
 
 It remains the faster design for conjunctions and for opposed filters.
+
+## Segments of a million rows
+
+On four billion rows, a task of a 0.0001% filter took about 85 µs for one match, and a list of 80 matters tripled the CPU time of a query. Earlier studies had
+segments of 262,144 rows. With 1.2 million, a profile showed that a task paid for the size of its segment: it cleared a mask of 150 KB, scanned it up to three
+times, and walked all block headers. The changes, in two steps:
+
+1. The index yields a list of lines, and those a list of rows, on which the other conditions are tested. A segment with at most one match per group is scanned
+   without a traversal. A sample of 16 blocks ends the search for clustered matches. Groups are prefetched.
+2. The list has a directory instead of a mask, and a group looks up its matches instead of testing each block. The binary searches for the values of an `In`, and those for the
+   blocks of rows, advance together. A set is probed on the stored width.
+
+Owner CPU time relative to the build before both, on 4.8 million generated rows in 4 segments. The builds ran at the same time on the same four CPUs, three times.
+The unfiltered search is unchanged, so differences up to 20% are noise. Recall and codes are equal, except that 0.01% scans 6% more codes.
+
+| Filter | Before, ms | Step 1 | Steps 1 and 2 |
+|---|---|---|---|
+| None | 1.5 | 1.07, 0.78, 0.98 | 0.85, 0.85, 0.83 |
+| Dates, 50% | 2.7 | 0.81, 1.00, 0.68 | 0.73, 0.82, 0.76 |
+| Dates, 10% | 5.1 | 0.85, 0.85, 0.85 | 0.84, 0.83, 0.86 |
+| One matter, 0.6% | 6.8 | 1.05, 1.06, 0.85 | 0.92, 0.82, 0.72 |
+| One matter, 0.1% | 4.5 | 0.89, 0.84, 0.91 | 0.82, 0.80, 0.81 |
+| Dates, 0.1% | 3.8 | 1.02, 1.02, 1.04 | 0.87, 0.68, 0.70 |
+| Dates, 0.01% | 1.8 | 0.36, 0.37, 0.31 | **0.25, 0.34, 0.25** |
+| A matter and dates, 0.001% | 0.6 | 0.56, 0.39, 0.47 | **0.33, 0.31, 0.41** |
+| Ids, 0.0002% | 0.3 | 0.45, 0.42, 0.42 | **0.36, 0.29, 0.23** |
+| 79 custodians, 38%, relative to step 1 | | 4.0 ms | **0.66, 0.65, 0.77** |
+
+I had guessed that resolving the list in each dictionary dominated the last row. That was 12% of the owners' time, and probing the set 27%.
+At 0.1%, over a third of the time goes to loading about 21 cache lines per match, which only row-major codes would reduce.

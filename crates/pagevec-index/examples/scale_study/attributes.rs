@@ -26,6 +26,11 @@ pub fn find_zipf_rank(selectivity: f64) -> u64 {
     (1.0 / (selectivity * VALUE_COUNT.ln())).clamp(1.0, VALUE_COUNT) as u64
 }
 
+/// Returns the number of the largest matters or custodians that together have the fraction `selectivity` of the rows.
+pub fn count_largest_values(selectivity: f64) -> u64 {
+    VALUE_COUNT.powf(selectivity) as u64
+}
+
 pub fn is_own_subject(matter: u64, subject: u32) -> bool {
     draw_uniform(matter << 32 | u64::from(subject), u64::MAX) < OWN_SUBJECT_FRACTION
 }

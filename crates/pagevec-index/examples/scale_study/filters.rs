@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::TOP_K;
 use crate::attributes::{
-    DATE_RANGE_MS, SUBJECT_COUNT, draw_uniform, find_zipf_rank, format_custodian, is_own_subject,
+    DATE_RANGE_MS, SUBJECT_COUNT, count_largest_values, draw_uniform, find_zipf_rank, format_custodian,
+    is_own_subject,
 };
 use crate::dataset::{Dataset, DatasetSource, Query};
 
@@ -32,6 +33,8 @@ pub enum FilterKind {
     IdRange,
     DateRange,
     Custodian,
+    /// A list of the largest custodians.
+    Custodians,
     /// One matter, with queries on any subject.
     Matter,
     /// One matter, with queries on its own subjects.
@@ -120,6 +123,10 @@ impl Workload<'_> {
             }
             FilterKind::DateRange => create_date_range(selectivity),
             FilterKind::Custodian => Filter::compare("custodian", Operator::Eq, format_custodian(rank)),
+            FilterKind::Custodians => {
+                let custodians = (1..=count_largest_values(selectivity)).map(format_custodian);
+                Filter::compare("custodian", Operator::In, Value::Array(custodians.collect()))
+            }
             FilterKind::Matter | FilterKind::OwnMatter => {
                 Filter::compare("matter", Operator::Eq, Value::Uint(rank))
             }

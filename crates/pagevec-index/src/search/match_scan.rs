@@ -7,12 +7,13 @@ use super::row_selection::ScanStatistics;
 use super::segment_scan::SegmentScan;
 use super::sign_scan::needs_sign_scan;
 
-/// The scan of this many matches costs about as much as ranking the groups of a segment.
-const MAX_MATCH_COUNT: usize = 64;
+/// A traversal costs about as much as the scan of one match per group, and at least as much as that of this many.
+const MIN_TRAVERSAL_COST: usize = 64;
 
 /// Scans all rows that match the filter, if they are few. Returns whether it has.
 pub(super) fn scan_few_matches(scan: &mut SegmentScan) -> bool {
-    let Some((blocks, _)) = scan.selection.list_matching_blocks(MAX_MATCH_COUNT) else { return false };
+    let max_match_count = scan.segment.groups.len().max(MIN_TRAVERSAL_COST);
+    let Some(blocks) = scan.selection.list_matching_blocks(max_match_count) else { return false };
     let mut cells = Vec::with_capacity(blocks.len());
     scan.segment.codes.get_centroids().measure_cells(
         scan.scanner.query(),

@@ -1,6 +1,5 @@
 //! Applies the filter and the deletes to a scan, and counts the near rows that they exclude.
 
-use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,11 +8,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::{LogMask, ScanQuery};
-use crate::rows::RowMask;
 use crate::{FormatError, IdColumn, ResolvedFilter, SegmentData};
-
-/// With more matches, testing blocks on demand costs less than listing them.
-const MIN_BLOCKS_PER_LISTED_MATCH: usize = 4;
 
 /// Matches are dense in a group if each of its two sampled blocks has this many.
 const MIN_DENSE_MATCH_COUNT: u32 = 2;
@@ -68,7 +63,6 @@ impl ScanStatistics {
 pub(super) struct RowSelection<'a> {
     data: &'a SegmentData,
     pub filter: Option<ResolvedFilter<'a>>,
-    matching_blocks: OnceCell<Option<RowMask>>,
     /// Resident ids are tested one by one, since a scan meets few of them.
     log_mask: Option<(&'a LogMask, &'a IdColumn)>,
     /// The masked positions of a segment with paged ids.
@@ -91,7 +85,6 @@ impl<'a> RowSelection<'a> {
         Ok(Self {
             data,
             filter: filter.filter(|filter| !filter.matches_everything()),
-            matching_blocks: OnceCell::new(),
             log_mask: log_mask.zip(ids),
             masked_positions: paged_mask.map_or(Ok(Vec::new()), |mask| mask.find_masked_positions(data))?,
             listed_rows: None,
@@ -105,9 +98,6 @@ impl<'a> RowSelection<'a> {
     #[inline(always)]
     pub fn has_match(&self, block: usize) -> bool {
         let Some(filter) = &self.filter else { return true };
-        if let Some(blocks) = self.get_matching_blocks() {
-            return blocks.contains_row(block);
-        }
         let rows = self.data.segment.codes.get_block_rows(block);
         filter.matches_any_row(rows.start as usize..rows.end as usize)
     }
@@ -134,29 +124,33 @@ impl<'a> RowSelection<'a> {
             let matches = filter.evaluate_word(rows.start as usize, rows.len().min(TILE_ROW_COUNT));
             matches.count_ones() >= MIN_DENSE_MATCH_COUNT
         };
-        blocks.len() > 2 && is_dense(blocks.start) && is_dense(blocks.start + blocks.len() / 2)
+        blocks.len() > 2 && list_sampled_blocks(&blocks).into_iter().all(is_dense)
     }
 
-    /// Returns the ascending blocks with a match and the number of matches, if there is a filter that at most
-    /// `max_match_count` rows match.
-    pub fn list_matching_blocks(&self, max_match_count: usize) -> Option<(Vec<u32>, usize)> {
+    /// Returns the mask of those of 1 to 64 `blocks` that have a match, if an index has listed the matches.
+    pub fn match_listed_blocks(&self, blocks: Range<usize>) -> Option<u64> {
+        let codes = &self.data.segment.codes;
+        let rows = codes.get_block_rows(blocks.start).start..codes.get_block_rows(blocks.end - 1).end;
+        let matches = self.filter.as_ref()?.find_listed_matches(rows.start as usize..rows.end as usize)?;
+        let offsets = matches.iter().map(|&row| codes.find_block_among(blocks.clone(), row) - blocks.start);
+        Some(offsets.fold(0, |mask, offset| mask | 1 << offset))
+    }
+
+    /// Starts loading the columns that [`Self::has_dense_matches`] reads for `blocks`.
+    pub fn prefetch_sample(&self, blocks: Range<usize>) {
+        let Some(filter) = self.filter.as_ref().filter(|filter| !filter.is_materialized()) else { return };
+        let codes = &self.data.segment.codes;
+        for block in list_sampled_blocks(&blocks).into_iter().filter(|block| blocks.contains(block)) {
+            let first_row = codes.get_block_rows(block).start as usize;
+            filter.prefetch_rows(first_row..(first_row + TILE_ROW_COUNT).min(codes.get_row_count() as usize));
+        }
+    }
+
+    /// Returns the ascending blocks with a match, if there is a filter that at most `max_match_count` rows match.
+    pub fn list_matching_blocks(&self, max_match_count: usize) -> Option<Vec<u32>> {
         let codes = &self.data.segment.codes;
         let rows = self.filter.as_ref()?.list_matches(codes.get_row_count() as usize, max_match_count)?;
-        Some((codes.find_blocks(&rows), rows.len()))
-    }
-
-    /// Returns the set of the blocks with a match, if they are few and known without reading a column.
-    #[inline]
-    pub fn get_matching_blocks(&self) -> Option<&RowMask> {
-        let compute_mask = || {
-            self.filter.as_ref().filter(|filter| filter.is_materialized())?;
-            let block_count = self.data.segment.codes.get_block_count();
-            let (blocks, _) = self.list_matching_blocks(block_count / MIN_BLOCKS_PER_LISTED_MATCH)?;
-            let mut mask = RowMask::from_words(block_count, |_| 0);
-            blocks.iter().for_each(|&block| mask.insert_row(block as usize));
-            Some(mask)
-        };
-        self.matching_blocks.get_or_init(compute_mask).as_ref()
+        Some(codes.find_blocks(&rows))
     }
 
     /// Returns whether `row` matches the filter and is not deleted.
@@ -183,6 +177,10 @@ impl<'a> RowSelection<'a> {
             count_within(&self.deleted_distances, bound) + count_within(&self.rejected_distances, bound);
         ScanStatistics { excluded_row_count, ..self.statistics }
     }
+}
+
+fn list_sampled_blocks(blocks: &Range<usize>) -> [usize; 2] {
+    [blocks.start, blocks.start + blocks.len() / 2]
 }
 
 fn count_within(distances: &[f32], bound: f32) -> u64 {

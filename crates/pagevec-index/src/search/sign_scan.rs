@@ -6,6 +6,7 @@
 use super::math::keep_smallest;
 use super::segment_scan::SegmentScan;
 use super::{IndexView, ScanQuery, SegmentKey};
+use crate::ResolvedFilter;
 
 /// A sign scan may add this many blocks even to the traversal of a small segment.
 const MIN_BLOCK_LIMIT: usize = 4;
@@ -49,8 +50,8 @@ pub(super) fn select_blocks_by_signs(scan: &mut SegmentScan, blocks: &[u32]) -> 
     scan.sign_scan_row_count +=
         blocks.iter().map(|&block| codes.get_block_rows(block as usize).len() as u64).sum::<u64>();
     let mut blocks = blocks.to_vec();
-    if let Some(matching_blocks) = scan.selection.get_matching_blocks() {
-        blocks.retain(|&block| matching_blocks.contains_row(block as usize));
+    if scan.selection.filter.as_ref().is_some_and(ResolvedFilter::is_materialized) {
+        blocks.retain(|&block| scan.selection.has_match(block as usize));
     }
     let is_eligible = |row| scan.selection.is_live_match(row);
     let mut matches =

@@ -226,6 +226,11 @@ impl BlockCodes {
         header.first_row..header.first_row + header.row_count
     }
 
+    /// Starts loading what [`Self::get_block_rows`] reads for `blocks`.
+    pub fn prefetch_block_rows(&self, blocks: Range<usize>) {
+        prefetch(&self.blocks[blocks]);
+    }
+
     /// Starts loading what a scan reads before its first block.
     pub fn prefetch_allocation(&self) {
         for allocation in std::iter::once(&self.allocation).chain(&self.fallback_allocation) {
@@ -236,22 +241,27 @@ impl BlockCodes {
 
     /// Returns the block of `row`.
     pub fn find_block(&self, row: u32) -> usize {
-        self.blocks.partition_point(|block| block.first_row <= row).saturating_sub(1)
+        self.find_block_among(0..self.blocks.len(), row)
+    }
+
+    /// Returns the block of `row`, which is one of `blocks`.
+    #[inline]
+    pub fn find_block_among(&self, blocks: Range<usize>, row: u32) -> usize {
+        blocks.start + self.blocks[blocks].partition_point(|block| block.first_row <= row).saturating_sub(1)
     }
 
     /// Returns the distinct blocks of the ascending `rows`.
     pub fn find_blocks(&self, rows: &[u32]) -> Vec<u32> {
-        // Forward steps are predictable and prefetched, unlike the probes of a binary search.
-        const STRIDES: [usize; 2] = [32, 1];
-        let mut blocks = Vec::with_capacity(rows.len());
-        let mut block = 0;
-        for &row in rows {
-            for stride in STRIDES {
-                while self.blocks.get(block + stride).is_some_and(|next| next.first_row <= row) {
-                    block += stride;
-                }
+        // Each row has a binary search, and they advance together, so that their cache misses overlap.
+        let mut blocks = vec![0; rows.len()];
+        let mut candidate_count = self.blocks.len() as u32;
+        while candidate_count > 1 {
+            let step = candidate_count / 2;
+            for (block, &row) in blocks.iter_mut().zip(rows) {
+                let is_later = self.blocks[(*block + step) as usize].first_row <= row;
+                *block += std::hint::select_unpredictable(is_later, step, 0);
             }
-            blocks.push(block as u32);
+            candidate_count -= step;
         }
         blocks.dedup();
         blocks

@@ -171,15 +171,17 @@ impl AttributeColumn {
         Some(keys)
     }
 
-    /// Returns the code of `key`, or as the error the code of the next larger key.
-    /// `paged_search` is the result of searching the pages of a paged dictionary.
-    pub(in crate::rows) fn search_code(
+    /// Returns the code of each of `keys`, or as the error the code of the next larger key.
+    /// `search_pages` searches the pages of a paged dictionary.
+    pub(in crate::rows) fn search_codes(
         &self,
-        key: Key<'_>,
-        paged_search: Option<Result<u64, u64>>,
-    ) -> Result<u64, u64> {
-        let search = paged_search.unwrap_or_else(|| self.dictionary.search_key(key));
-        search.map(|index| index + 1).map_err(|index| index + 1)
+        keys: &[Key<'_>],
+        search_pages: impl Fn(Key<'_>) -> Option<Result<u64, u64>>,
+    ) -> impl Iterator<Item = Result<u64, u64>> {
+        let searches = keys.iter().zip(self.dictionary.search_keys(keys));
+        searches.map(move |(&key, search)| {
+            search_pages(key).unwrap_or(search).map(|index| index + 1).map_err(|index| index + 1)
+        })
     }
 
     /// The outcome of a range test if it is the same for all rows and known without reading them.

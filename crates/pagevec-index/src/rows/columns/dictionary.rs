@@ -69,8 +69,7 @@ impl Dictionary {
         match *self {
             Self::Paged { .. } => Err(0),
             Self::Listed(ref keys) => {
-                let low = keys.find_partition_point(|other| other < key);
-                if low < keys.len() && keys.get(low) == key { Ok(low as u64) } else { Err(low as u64) }
+                classify_index(keys, keys.find_partition_point(|other| other < key), key)
             }
             Self::Linear { first, step, length } => {
                 let difference = key.as_number().ok_or(length)?.checked_sub(first).ok_or(0u64)?;
@@ -78,6 +77,15 @@ impl Dictionary {
                 if index < length && difference % step == 0 { Ok(index) } else { Err(index) }
             }
         }
+    }
+
+    /// Returns [`Self::search_key`] for each of `keys`.
+    pub fn search_keys(&self, keys: &[Key<'_>]) -> Vec<Result<u64, u64>> {
+        let Self::Listed(listed_keys) = self else {
+            return keys.iter().map(|&key| self.search_key(key)).collect();
+        };
+        let indexes = listed_keys.count_smaller_keys(keys).into_iter();
+        indexes.zip(keys).map(|(index, &key)| classify_index(listed_keys, index, key)).collect()
     }
 
     /// Whether the other methods are safe to call on a decoded dictionary, and its length plus one fits a code.
@@ -88,4 +96,9 @@ impl Dictionary {
             Self::Paged { length } => *length < u64::MAX,
         }
     }
+}
+
+/// Takes the `index` at which `key` belongs among `keys`, and returns it as an error unless the key is there.
+fn classify_index(keys: &KeyArray, index: usize, key: Key<'_>) -> Result<u64, u64> {
+    if index < keys.len() && keys.get(index) == key { Ok(index as u64) } else { Err(index as u64) }
 }

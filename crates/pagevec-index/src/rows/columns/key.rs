@@ -1,6 +1,6 @@
 //! Order-preserving keys of ids and values, and arrays of them.
 
-use pagevec_vector::PodVec;
+use pagevec_vector::{PodVec, prefetch};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
@@ -165,6 +165,30 @@ impl KeyArray {
             if is_before(self.get(middle)) { low = middle + 1 } else { high = middle }
         }
         low
+    }
+
+    /// Returns for each of `keys` the number of smaller keys in this sorted array. The binary searches advance together,
+    /// so that their cache misses overlap.
+    pub fn count_smaller_keys(&self, keys: &[Key<'_>]) -> Vec<usize> {
+        let mut counts = vec![0; keys.len()];
+        // Each search has this many possible results, of which its count is the smallest.
+        let mut result_count = self.len() + 1;
+        while result_count > 1 {
+            let step = result_count / 2;
+            let indexes = counts.iter().map(|count| count + step - 1);
+            if let Self::Numbers(integers) | Self::VariableBytes { offsets: integers, .. } = self {
+                indexes.clone().for_each(|index| integers.prefetch_range(index..index + 1));
+            }
+            if !matches!(self, Self::Numbers(_)) {
+                let strings = indexes.filter_map(|index| self.get(index).as_bytes());
+                strings.for_each(|string| prefetch(&string[..string.len().min(1)]));
+            }
+            for (count, &key) in counts.iter_mut().zip(keys) {
+                *count += step * usize::from(self.get(*count + step - 1) < key);
+            }
+            result_count -= step;
+        }
+        counts
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -11,7 +11,7 @@ use super::{collect_mask, fill_low_bits, iterate_set_bits};
 
 /// The values are divided into *lines* of this size, which is that of a cache line.
 pub const LINE_BYTES: usize = 64;
-/// How many lines ahead [`PackedIntegers::retain_range`] prefetches values.
+/// How many lines ahead a pass over scattered lines prefetches values.
 const PREFETCH_LINE_COUNT: usize = 48;
 
 /// Unsigned integers, stored as differences from their minimum in 0, 1, 2, 4 or 8 bytes each. Whole machine
@@ -138,6 +138,37 @@ impl PackedIntegers {
         match_width!(self, values => retain_differences(values, words, low, high), _ => if low > 0 { words.fill(0) });
     }
 
+    /// Returns the ascending indexes of the values in the ascending `lines` that are in `low..=high` and pass `is_match`.
+    pub fn list_line_matches(
+        &self,
+        lines: &[u32],
+        low: u64,
+        high: u64,
+        is_match: impl Fn(u64) -> bool,
+    ) -> Vec<u32> {
+        let Some(high) = high.checked_sub(self.base) else { return Vec::new() };
+        let low = low.saturating_sub(self.base);
+        let is_match = |difference: u64| is_match(self.base.wrapping_add(difference));
+        match_width!(
+            self,
+            values => list_line_differences(values, lines, low, high, is_match),
+            _ => unreachable!("a constant column has no lines")
+        )
+    }
+
+    /// Removes the `indexes` whose values do not pass `is_match`.
+    pub fn retain_indexes(&self, indexes: &mut Vec<u32>, is_match: impl Fn(u64) -> bool) {
+        let prefetch_value = |&index: &u32| self.prefetch_range(index as usize..index as usize + 1);
+        indexes.iter().take(PREFETCH_LINE_COUNT).for_each(prefetch_value);
+        let mut length = 0;
+        for rank in 0..indexes.len() {
+            indexes.get(rank + PREFETCH_LINE_COUNT).into_iter().for_each(prefetch_value);
+            indexes[length] = indexes[rank];
+            length += usize::from(is_match(self.get(indexes[rank] as usize)));
+        }
+        indexes.truncate(length);
+    }
+
     /// Returns each value's difference from the minimum, shifted right so that all fit 16 bits, and that shift.
     pub fn compute_prefixes(&self) -> (Vec<u16>, u32) {
         match_width!(self, values => compute_prefixes(values), length => (vec![0; *length as usize], 0))
@@ -145,22 +176,11 @@ impl PackedIntegers {
 
     /// Tests 1 to 64 values for membership in `set`.
     pub fn match_set(&self, range: Range<usize>, set: &NumberSet) -> u64 {
-        let base = self.base;
-        let mut numbers = [base; 64];
-        let candidates = Cpu::detect().vectorize(
-            #[inline(always)]
-            || {
-                match_width!(
-                    self,
-                    values => for (number, &value) in numbers.iter_mut().zip(&values[range.start..]) {
-                        *number = base.wrapping_add(widen_value(value));
-                    },
-                    _ => {}
-                );
-                set.find_candidates(&numbers)
-            },
-        );
-        set.verify_candidates(&numbers, candidates & fill_low_bits(range.len()))
+        match_width!(
+            self,
+            values => set.match_numbers(self.base, &values[range]),
+            _ => if set.contains(self.base) { fill_low_bits(range.len()) } else { 0 }
+        )
     }
 }
 
@@ -182,6 +202,47 @@ fn create_range_predicate<T: Width>(low: u64, high: u64) -> Option<impl Fn(&T) -
     Some(move |value: &T| value.subtract_wrapping(low) <= span)
 }
 
+fn list_line_differences<T: Width>(
+    values: &[T],
+    lines: &[u32],
+    low: u64,
+    high: u64,
+    is_match: impl Fn(u64) -> bool,
+) -> Vec<u32> {
+    let Some(is_in_range) = create_range_predicate(low, high) else { return Vec::new() };
+    Cpu::detect().vectorize(
+        #[inline(always)]
+        move || {
+            let line_length = LINE_BYTES / size_of::<T>();
+            let mut indexes = Vec::with_capacity(lines.len());
+            lines.iter().take(PREFETCH_LINE_COUNT).for_each(|&line| prefetch_line(values, line));
+            for (rank, &line) in lines.iter().enumerate() {
+                if let Some(&later_line) = lines.get(rank + PREFETCH_LINE_COUNT) {
+                    prefetch_line(values, later_line);
+                }
+                let start = line as usize * line_length;
+                // Only the last line is incomplete. A constant length compiles to one vector comparison.
+                let mask = match values.get(start..start + line_length) {
+                    Some(line_values) => collect_mask(line_values.iter().map(is_in_range)),
+                    None => collect_mask(values[start..].iter().map(is_in_range)),
+                };
+                for index in iterate_set_bits(mask).map(|offset| start + offset) {
+                    indexes.extend(is_match(values[index].into()).then_some(index as u32));
+                }
+            }
+            indexes
+        },
+    )
+}
+
+/// Starts loading `line`, which spans two cache lines unless `values` are aligned.
+#[inline(always)]
+fn prefetch_line<T>(values: &[T], line: u32) {
+    let line_length = LINE_BYTES / size_of::<T>();
+    let start = line as usize * line_length;
+    prefetch(&values[start..values.len().min(start + line_length)]);
+}
+
 /// Reads only the lines of which `words` has a row.
 fn retain_differences<T: Width>(values: &[T], words: &mut [u64], low: u64, high: u64) {
     let Some(is_in_range) = create_range_predicate(low, high) else { return words.fill(0) };
@@ -200,7 +261,7 @@ fn retain_differences<T: Width>(values: &[T], words: &mut [u64], low: u64, high:
                 let nonzero_masks = collect_mask(masks.iter().map(|&mask| mask.into() != 0));
                 lines.extend(iterate_set_bits(nonzero_masks).map(|offset| (64 * group + offset) as u32));
             }
-            let prefetch_line = |&line: &u32| prefetch(&values[line as usize * line_length..][..1]);
+            let prefetch_line = |&line: &u32| prefetch_line(values, line);
             lines.iter().take(PREFETCH_LINE_COUNT).for_each(prefetch_line);
             for (rank, &line) in lines.iter().enumerate() {
                 lines.get(rank + PREFETCH_LINE_COUNT).into_iter().for_each(prefetch_line);

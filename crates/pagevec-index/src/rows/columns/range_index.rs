@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 
 use super::packed::LINE_BYTES;
-use super::{PackedIntegers, RowMask, fill_low_bits};
+use super::{PackedIntegers, RowMask};
 
 /// A shorter column is scanned in a few microseconds.
 const MIN_ROW_COUNT: usize = 16_384;
@@ -28,9 +28,8 @@ pub struct RangeIndex {
     offsets: Vec<BucketOffsets>,
     /// For each bucket, the differences between its ascending lines. One above `max_listed_row_count` has none.
     gaps: Vec<u8>,
-    line_row_count: usize,
     max_listed_row_count: usize,
-    word_count: usize,
+    line_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,7 +45,6 @@ impl RangeIndex {
             return None;
         }
         let (prefixes, shift) = values.compute_prefixes();
-        let word_count = values.len().div_ceil(64);
         let line_row_count = LINE_BYTES / (values.get_memory_bytes() / values.len());
         let line_count = values.len().div_ceil(line_row_count);
         let max_listed_row_count = line_count.min(values.len() / ROWS_PER_LISTED_ROW);
@@ -93,9 +91,8 @@ impl RangeIndex {
             first_prefixes,
             offsets,
             gaps,
-            line_row_count,
             max_listed_row_count,
-            word_count,
+            line_count,
         })
     }
 
@@ -109,22 +106,28 @@ impl RangeIndex {
         offsets.map(|offsets| (offsets[offsets.len() - 1].row_count - offsets[0].row_count) as usize).sum()
     }
 
-    /// Returns a mask of whole lines that includes every row whose value is in one of the non-empty `ranges`.
+    /// Returns ascending lines that include every row whose value is in one of the non-empty `ranges`.
     /// Returns `None` if there are too many candidate rows.
-    pub fn find_candidates(&self, ranges: &[RangeInclusive<u64>]) -> Option<RowMask> {
-        if self.count_candidate_rows(ranges) > self.max_listed_row_count {
+    pub fn list_candidate_lines(&self, ranges: &[RangeInclusive<u64>]) -> Option<Vec<u32>> {
+        let row_count = self.count_candidate_rows(ranges);
+        if row_count > self.max_listed_row_count {
             return None;
         }
-        let mut words = vec![0; self.word_count];
-        let line_mask = fill_low_bits(self.line_row_count);
+        let mut lines = Vec::with_capacity(row_count);
         for [start, end] in ranges.iter().flat_map(|range| self.find_offsets(range).array_windows()) {
-            let mut row = 0;
+            let mut line = 0;
             for &gap in &self.gaps[start.gap_count as usize..end.gap_count as usize] {
-                row += usize::from(gap) * self.line_row_count;
-                words[row / 64] |= if gap == SKIP_GAP { 0 } else { line_mask << (row % 64) };
+                line += u32::from(gap);
+                lines.extend((gap != SKIP_GAP).then_some(line));
             }
         }
-        Some(RowMask { words })
+        if !lines.is_sorted_by(|left, right| left < right) {
+            // A mask with one bit per line merges the buckets in linear time.
+            let mut mask = RowMask { words: vec![0; self.line_count.div_ceil(64)] };
+            lines.drain(..).for_each(|line| mask.insert_row(line as usize));
+            mask.iterate_rows().for_each(|line| lines.push(line as u32));
+        }
+        Some(lines)
     }
 
     /// Returns the offsets of the buckets that overlap `range`, and of their end.

@@ -61,9 +61,25 @@ impl<'a> ScalarTest<'a> {
         (self.set.is_some(), row_count.unwrap_or(self.column.values.len()))
     }
 
-    /// See [`RangeIndex::find_candidates`].
-    pub fn find_candidates(&self) -> Option<RowMask> {
-        self.column.index?.find_candidates(&self.ranges)
+    /// Returns the ascending matches, if the index narrows them.
+    pub fn list_indexed_matches(&self) -> Option<Vec<u32>> {
+        let lines = self.column.index?.list_candidate_lines(&self.ranges)?;
+        let low = self.ranges.iter().map(|range| *range.start()).min()?;
+        let high = self.ranges.iter().map(|range| *range.end()).max()?;
+        Some(self.column.values.list_line_matches(&lines, low, high, |value| self.matches_value(value)))
+    }
+
+    /// Removes the `rows` that do not match.
+    pub fn retain_rows(&self, rows: &mut Vec<u32>) {
+        self.column.values.retain_indexes(rows, |value| self.matches_value(value));
+    }
+
+    #[inline(always)]
+    fn matches_value(&self, value: u64) -> bool {
+        match &self.set {
+            Some(set) => set.contains(value),
+            None => self.ranges[0].contains(&value),
+        }
     }
 
     pub fn prefetch_rows(&self, rows: Range<usize>) {

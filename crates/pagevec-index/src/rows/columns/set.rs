@@ -2,12 +2,12 @@
 
 use rustc_hash::FxHashSet;
 
-use super::{collect_mask, retain_set_bits};
+use super::retain_set_bits;
 
 /// With three bits set per member, about 1% of the misses pass the Bloom filter.
 const BLOOM_BITS_PER_MEMBER: u64 = 16;
 /// A bitmap up to this size is used even if a Bloom filter would be smaller.
-const SMALL_BITMAP_BITS: u64 = 1 << 16;
+const SMALL_BITMAP_BITS: u64 = 1 << 17;
 
 /// An exact bitmap if the members are dense, otherwise a hash set behind a Bloom filter that fits the CPU cache.
 pub enum NumberSet {
@@ -52,32 +52,35 @@ impl NumberSet {
         }
     }
 
-    /// Returns a mask that includes every member among `numbers`. It has no branches, so its cache misses overlap.
+    /// Returns the mask of the members among the up to 64 numbers `base + difference`.
     #[inline(always)]
-    pub fn find_candidates(&self, numbers: &[u64; 64]) -> u64 {
-        let (Self::Bitmap { words, .. } | Self::Hashed { bloom_words: words, .. }) = self;
-        let Some(last_index) = words.len().checked_sub(1) else { return 0 };
+    pub fn match_numbers<T: Copy + Into<u64>>(&self, base: u64, differences: &[T]) -> u64 {
         match self {
-            Self::Bitmap { base, .. } => collect_mask(numbers.iter().map(|number| {
-                let offset = number.wrapping_sub(*base);
-                words[((offset / 64) as usize).min(last_index)] >> (offset % 64) & 1 == 1
-            })),
-            Self::Hashed { .. } => collect_mask(numbers.iter().map(|&number| {
-                let (index, bits) = locate_bloom_bits(number, words.len());
-                words[index.min(last_index)] & bits == bits
-            })),
-        }
-    }
-
-    /// Removes the false positives from the result of [`Self::find_candidates`].
-    pub fn verify_candidates(&self, numbers: &[u64; 64], candidates: u64) -> u64 {
-        match self {
-            Self::Bitmap { .. } => candidates,
-            Self::Hashed { members, .. } => {
-                retain_set_bits(candidates, |index| members.contains(&numbers[index]))
+            Self::Bitmap { base: first_member, words } => {
+                let Some(last_index) = words.len().checked_sub(1) else { return 0 };
+                collect_bits(differences, |difference| {
+                    let offset = base.wrapping_sub(*first_member).wrapping_add(difference);
+                    words[((offset / 64) as usize).min(last_index)] >> (offset % 64) & 1 == 1
+                })
+            }
+            Self::Hashed { bloom_words, members } => {
+                let Some(last_index) = bloom_words.len().checked_sub(1) else { return 0 };
+                let candidates = collect_bits(differences, |difference| {
+                    let (index, bits) = locate_bloom_bits(base.wrapping_add(difference), bloom_words.len());
+                    bloom_words[index.min(last_index)] & bits == bits
+                });
+                retain_set_bits(candidates, |index| {
+                    members.contains(&base.wrapping_add(differences[index].into()))
+                })
             }
         }
     }
+}
+
+/// Returns a mask of the outcomes of `test` for up to 64 `values`. It has no branches, so its cache misses overlap.
+#[inline(always)]
+fn collect_bits<T: Copy + Into<u64>>(values: &[T], test: impl Fn(u64) -> bool) -> u64 {
+    values.iter().rev().fold(0, |mask, &value| mask << 1 | u64::from(test(value.into())))
 }
 
 /// The high half of a multiplicative hash chooses a word, and 18 lower bits choose three bits of that word.

@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use super::{Filter, IdSet, PagedKeys, PatchedMatches, Test};
 use crate::rows::columns::{
-    CodeTest, Key, NumberSet, RowMask, ScalarColumn, ScalarTest, fill_low_bits, iterate_set_bits,
+    CodeTest, Key, NumberSet, RowList, RowMask, ScalarColumn, ScalarTest, fill_low_bits, iterate_set_bits,
 };
 use crate::rows::{AttributeColumn, ID_FIELD, IdColumn, Value};
 
@@ -13,6 +13,8 @@ const MAX_COMPARISON_COUNT: usize = 4;
 /// A filter that no index narrows is materialized if this many words of 64 rows have at most this many matches.
 const SAMPLE_WORD_COUNT: usize = 16;
 const MAX_SAMPLE_MATCH_COUNT: u32 = 3;
+/// A mask narrows a filter like an index if it has at most this many rows per word.
+const MAX_LISTED_ROWS_PER_WORD: usize = 2;
 
 /// A filter bound to the columns of one segment. Row indexes are relative to that segment.
 pub struct ResolvedFilter<'a>(Node<'a>);
@@ -32,6 +34,8 @@ enum Node<'a> {
     IdSet(&'a IdColumn, &'a IdSet),
     /// The result of a condition on paged ids or on an overlay.
     Rows(RowMask),
+    /// The result of a whole filter that an index has narrowed.
+    List(RowList),
 }
 
 impl Filter {
@@ -134,9 +138,8 @@ fn resolve_attribute_test<'a>(
     let Some(operand) = operand else {
         return create_range(AttributeColumn::MISSING_CODE, AttributeColumn::MISSING_CODE);
     };
-    let searches = operand.get_elements().iter().filter_map(Key::from_value).map(|key| {
-        column.search_code(key, pages.and_then(|pages| pages.search_dictionary(column.get_name(), key)))
-    });
+    let keys = Vec::from_iter(operand.get_elements().iter().filter_map(Key::from_value));
+    let searches = column.search_codes(&keys, |key| pages?.search_dictionary(column.get_name(), key));
     if test != Test::Member {
         let nodes = searches.map(|search| match search {
             Ok(code) if test == Test::LessOrEqual => create_range(AttributeColumn::MISSING_CODE, code),
@@ -231,17 +234,55 @@ impl<'a> Node<'a> {
         }
     }
 
-    /// Returns a superset of the matches, if one is known without reading a column.
-    fn find_candidates(&self) -> Option<RowMask> {
+    /// Returns the ascending matches, if an index or a sparse mask finds them without a scan of a column.
+    fn list_indexed_matches(&self, row_count: usize) -> Option<Vec<u32>> {
         match self {
-            Self::Scalar(test) => test.find_candidates(),
-            Self::Rows(mask) => Some(mask.clone()),
-            Self::And(children) => children.iter().find_map(Self::find_candidates),
-            Self::Or(children) => children.iter().try_fold(RowMask::default(), |mut union, child| {
-                union.insert_all(&child.find_candidates()?);
-                Some(union)
+            Self::Scalar(test) => test.list_indexed_matches(),
+            Self::Rows(_) => self.list_matches(row_count, MAX_LISTED_ROWS_PER_WORD * row_count.div_ceil(64)),
+            Self::And(children) => children.iter().enumerate().find_map(|(index, child)| {
+                let mut rows = child.list_indexed_matches(row_count)?;
+                let other_children = children[..index].iter().chain(&children[index + 1..]);
+                other_children.for_each(|child| child.retain_rows(&mut rows));
+                Some(rows)
             }),
+            Self::Or(children) => {
+                let lists = children.iter().map(|child| child.list_indexed_matches(row_count));
+                let mut rows = lists.collect::<Option<Vec<_>>>()?.concat();
+                // The stable sort merges the ascending lists.
+                rows.sort();
+                rows.dedup();
+                Some(rows)
+            }
             _ => None,
+        }
+    }
+
+    /// Returns the ascending matches among `row_count` rows, unless there are more than `max_match_count`.
+    fn list_matches(&self, row_count: usize, max_match_count: usize) -> Option<Vec<u32>> {
+        let mut rows = Vec::new();
+        let append_word = |(index, word): (usize, u64)| {
+            if word != 0 {
+                let word_rows = iterate_set_bits(word).map(|offset| 64 * index + offset);
+                rows.extend(word_rows.filter(|&row| row < row_count).map(|row| row as u32));
+            }
+            rows.len() <= max_match_count
+        };
+        let evaluate = |first_row: usize| self.evaluate_word(first_row..row_count.min(first_row + 64));
+        let is_complete = match self {
+            Self::List(list) => {
+                return Some(list.get_rows()).filter(|rows| rows.len() <= max_match_count).map(Vec::from);
+            }
+            Self::Rows(mask) => mask.words.iter().copied().enumerate().all(append_word),
+            _ => (0..row_count).step_by(64).map(evaluate).enumerate().all(append_word),
+        };
+        is_complete.then_some(rows)
+    }
+
+    /// Removes the `rows` that do not match.
+    fn retain_rows(&self, rows: &mut Vec<u32>) {
+        match self {
+            Self::Scalar(test) => test.retain_rows(rows),
+            _ => rows.retain(|&row| self.evaluate_word(row as usize..row as usize + 1) != 0),
         }
     }
 
@@ -283,6 +324,7 @@ impl<'a> Node<'a> {
             Self::Id(column, key, fingerprint) => column.match_key(rows, *key, *fingerprint),
             Self::IdSet(column, set) => set.match_rows(column, rows),
             Self::Rows(mask) => mask.get_bits(rows),
+            Self::List(list) => list.get_bits(rows),
         }
     }
 }
@@ -305,13 +347,13 @@ impl ResolvedFilter<'_> {
             return self;
         }
         self.0.sort_conjuncts();
-        let mut mask = match self.0.find_candidates() {
-            Some(candidates) => candidates,
-            None if self.is_sample_selective(row_count) => {
-                RowMask { words: vec![u64::MAX; row_count.div_ceil(64)] }
-            }
-            None => return self,
-        };
+        if let Some(rows) = self.0.list_indexed_matches(row_count) {
+            return Self(Node::List(RowList::new(rows)));
+        }
+        if !self.is_sample_selective(row_count) {
+            return self;
+        }
+        let mut mask = RowMask { words: vec![u64::MAX; row_count.div_ceil(64)] };
         mask.truncate_rows(row_count);
         self.0.retain_matches(&mut mask, row_count);
         Self(Node::Rows(mask))
@@ -319,7 +361,7 @@ impl ResolvedFilter<'_> {
 
     /// Returns whether evaluations read no column.
     pub fn is_materialized(&self) -> bool {
-        matches!(self.0, Node::Rows(_))
+        matches!(self.0, Node::Rows(_) | Node::List(_))
     }
 
     fn is_sample_selective(&self, row_count: usize) -> bool {
@@ -334,19 +376,13 @@ impl ResolvedFilter<'_> {
 
     /// Returns the ascending matches among `row_count` rows, unless there are more than `max_match_count`.
     pub fn list_matches(&self, row_count: usize, max_match_count: usize) -> Option<Vec<u32>> {
-        let mut rows = Vec::new();
-        let append_word = |(index, word): (usize, u64)| {
-            if word != 0 {
-                rows.extend(iterate_set_bits(word).map(|offset| (64 * index + offset) as u32));
-            }
-            rows.len() <= max_match_count
-        };
-        let evaluate = |first_row: usize| self.0.evaluate_word(first_row..row_count.min(first_row + 64));
-        let is_complete = match &self.0 {
-            Node::Rows(mask) => mask.words.iter().copied().enumerate().all(append_word),
-            _ => (0..row_count).step_by(64).map(evaluate).enumerate().all(append_word),
-        };
-        is_complete.then_some(rows)
+        self.0.list_matches(row_count, max_match_count)
+    }
+
+    /// Returns the ascending matches among `rows`, if an index has listed them.
+    #[inline]
+    pub fn find_listed_matches(&self, rows: Range<usize>) -> Option<&[u32]> {
+        if let Node::List(list) = &self.0 { Some(list.find_rows(rows)) } else { None }
     }
 
     /// Returns whether any of `rows` matches.
@@ -354,6 +390,7 @@ impl ResolvedFilter<'_> {
     pub fn matches_any_row(&self, rows: Range<usize>) -> bool {
         match &self.0 {
             Node::Rows(mask) => mask.contains_any_row(rows),
+            Node::List(list) => !list.find_rows(rows).is_empty(),
             node => rows
                 .clone()
                 .step_by(64)
@@ -373,6 +410,7 @@ impl ResolvedFilter<'_> {
         match &self.0 {
             _ if row_count == 0 => 0,
             Node::Rows(mask) => mask.get_bits(first_row..first_row + row_count),
+            Node::List(list) => list.get_bits(first_row..first_row + row_count),
             node => node.evaluate_word(first_row..first_row + row_count),
         }
     }
