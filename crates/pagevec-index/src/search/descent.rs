@@ -98,9 +98,11 @@ impl<'a> Descent<'a> {
         while self.remaining_segments.len() < count && self.taken_run_count < self.index.get_runs().len() {
             self.expand_runs(self.taken_run_count);
         }
-        let mut indexes =
+        let indexes =
             list_smallest(self.remaining_segments.iter().map(|segment| segment.1).enumerate(), count);
-        indexes.sort_unstable();
+        let mut ranks = Vec::from_iter(indexes.into_iter().zip(self.segments.len()..));
+        ranks.sort_unstable();
+        let (indexes, ranks): (Vec<_>, Vec<_>) = ranks.into_iter().unzip();
         let mut nearest = remove_indexes(&mut self.remaining_segments, &indexes);
         self.max_segment_distance =
             nearest.iter().map(|segment| segment.1).fold(self.max_segment_distance, f32::max);
@@ -112,12 +114,13 @@ impl<'a> Descent<'a> {
             prefetch(&run.get_segments()[segment_index as usize..][..1]);
             prefetch(&run.segment_offsets[segment_index as usize..][..2]);
         }
-        for (rank, &(key, _)) in nearest.iter().enumerate() {
-            if let Some(&((run_index, segment_index), _)) = nearest.get(rank + PREFETCH_COUNT) {
+        for (index, &(key, _)) in nearest.iter().enumerate() {
+            if let Some(&((run_index, segment_index), _)) = nearest.get(index + PREFETCH_COUNT) {
                 let run = &runs[run_index as usize];
                 run.groups.prefetch_cells(get_offset_range(&run.segment_offsets, segment_index as usize));
             }
-            self.measure_groups(key);
+            // The further segments of the covering runs count as the nearest.
+            self.measure_groups(key, ranks.get(index).copied().unwrap_or(0));
         }
         !nearest.is_empty()
     }
@@ -170,11 +173,11 @@ impl<'a> Descent<'a> {
         }
     }
 
-    fn measure_groups(&mut self, key: SegmentKey) {
+    fn measure_groups(&mut self, key: SegmentKey, rank: usize) {
         let (run, start) = (&self.index.get_runs()[key.0 as usize], self.group_distances.len());
         let groups = get_offset_range(&run.segment_offsets, key.1 as usize);
         let row_count = run.get_segments()[key.1 as usize].row_count as f32;
-        let group_stride = compute_group_stride(groups.len(), self.selectivity * row_count);
+        let group_stride = compute_group_stride(groups.len(), self.selectivity * row_count, rank);
         let groups = groups.step_by(group_stride);
         let mut min_centroid_distances = [f32::INFINITY; CellBatch::LENGTH];
         run.groups.measure_batches(

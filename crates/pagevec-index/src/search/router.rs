@@ -21,6 +21,8 @@ const MIN_EXPANDED_SEGMENT_COUNT: usize = 32;
 const EXPANSIONS_PER_CHOICE: usize = 2;
 /// A task never counts as more than this fraction of its segment, or small runs would always be skipped.
 const MAX_TASK_COST_FRACTION: f32 = 0.14;
+/// Followers keep this fraction of the extra effort, however many they are.
+const MIN_EXTRA_EFFORT_FRACTION: f32 = 0.5;
 /// The weight of the densities that follow from the bound of a filtered search.
 const BOUND_MODEL_WEIGHT: f32 = 0.5;
 
@@ -132,14 +134,8 @@ impl<'a> Router<'a> {
         // The neighbors of a query for more rows are spread more widely than those of the first step.
         let spread =
             (rank / get_step_width(0) as f32).sqrt() * compute_filter_spread(self.descent.selectivity);
+        let (extra_effort, mut net_gains) = self.choose_extra_effort(extra_effort, spread, parameters);
         let min_density = parameters.widen_scan(extra_effort).min_group_density / spread;
-        let mut net_gains = loop {
-            let net_gains = self.compute_net_gains(min_density, parameters.task_cost);
-            let count = net_gains.iter().filter(|&&net_gain| net_gain > 0.0).count();
-            if count_expansions(count) <= net_gains.len() * 5 / 4 || !self.expand_ahead(count) {
-                break net_gains;
-            }
-        };
         let forced = if step == 0 { self.list_forced_probes() } else { Vec::new() };
         let distances = self.descent.segments.iter().map(|segment| segment.min_centroid_distance).enumerate();
         let probed = list_smallest(
@@ -173,6 +169,27 @@ impl<'a> Router<'a> {
             )
         };
         chosen.into_iter().map(create_visit).collect()
+    }
+
+    /// Expands the segments that followers are chosen among. Returns the part of `extra_effort` that they get, and their
+    /// net gains with it. In a large index each level adds tasks as well as blocks, for ever fewer neighbors.
+    fn choose_extra_effort(
+        &mut self,
+        mut extra_effort: f32,
+        spread: f32,
+        parameters: &SearchParameters,
+    ) -> (f32, Vec<f32>) {
+        let min_extra_effort = MIN_EXTRA_EFFORT_FRACTION * extra_effort;
+        loop {
+            let min_density = parameters.widen_scan(extra_effort).min_group_density / spread;
+            let net_gains = self.compute_net_gains(min_density, parameters.task_cost);
+            let count = net_gains.iter().filter(|&&net_gain| net_gain > 0.0).count();
+            if count > parameters.max_boosted_task_count && extra_effort > min_extra_effort {
+                extra_effort = (extra_effort - 1.0).max(min_extra_effort);
+            } else if count_expansions(count) <= net_gains.len() * 5 / 4 || !self.expand_ahead(count) {
+                return (extra_effort, net_gains);
+            }
+        }
     }
 
     /// Adds a sign scan to the `followers` of `step`, and a visit for it to each other of `segments` that is no entry.

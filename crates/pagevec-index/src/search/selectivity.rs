@@ -13,6 +13,8 @@ const BLOCK_DENSITY_POWER: f32 = 0.6;
 const SINGLE_MATCH_SELECTIVITY: f32 = 0.01;
 /// The router measures at least this many groups of a segment.
 const MIN_SAMPLED_GROUP_COUNT: usize = 32;
+/// It measures all groups of this many nearest segments, every second group of as many further ones, and so on.
+const SEGMENTS_PER_STRIDE: usize = 256;
 
 /// Returns about the alignment that a query would have without its filter.
 pub(super) fn correct_alignment(alignment: f32, selectivity: f32) -> f32 {
@@ -30,7 +32,24 @@ pub(super) fn compute_block_penalty(selectivity: f32) -> f32 {
 }
 
 /// Returns the interval at which the router samples the groups of a segment with about `match_count` matches. Ranking
-/// more groups than matches would cost more than the task that it may save.
-pub(super) fn compute_group_stride(group_count: usize, match_count: f32) -> usize {
-    (group_count / MIN_SAMPLED_GROUP_COUNT.max(match_count as usize)).max(1)
+/// more groups than matches would cost more than the task that it may save. The interval also grows with the `rank`
+/// of the segment, since a distant one holds too few of the neighbors to repay a precise estimate.
+pub(super) fn compute_group_stride(group_count: usize, match_count: f32, rank: usize) -> usize {
+    let match_stride = group_count / (match_count as usize).max(1);
+    let rank_stride = 1 + rank / SEGMENTS_PER_STRIDE;
+    match_stride.max(rank_stride).min(group_count / MIN_SAMPLED_GROUP_COUNT).max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn routing_over_2000_large_segments_measures_all_groups_of_the_nearest_and_a_third_in_total() {
+        let count_groups = |rank| 560_usize.div_ceil(compute_group_stride(560, 1e6, rank));
+        assert!((0..256).all(|rank| count_groups(rank) == 560));
+        assert!((0..2_000).map(count_groups).sum::<usize>() <= 2_000 * 560 * 35 / 100);
+        assert!(count_groups(1_000_000) >= MIN_SAMPLED_GROUP_COUNT);
+        assert_eq!(compute_group_stride(63, 1.0, 1_000_000), 1);
+    }
 }

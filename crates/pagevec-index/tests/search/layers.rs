@@ -1,6 +1,6 @@
 //! Paging and the effort boost.
 
-use pagevec_index::{EffortBoost, SearchOutput};
+use pagevec_index::{EffortBoost, SearchOutput, SearchParameters};
 
 use super::*;
 
@@ -35,6 +35,26 @@ fn one_more_row_costs_little_more_and_adds_no_round() {
         assert!(pair[1][0] <= 1.3 * pair[0][0] && pair[1][1] <= 1.3 * pair[0][1], "{pair:?}");
         assert!(pair[1][2] <= 1.1 * work[0][2] && pair[1][3] <= 1.1 * work[0][3], "{pair:?}");
     }
+}
+
+#[test]
+fn followers_lose_half_of_the_extra_effort_if_they_are_too_many() {
+    let queries = GENERATOR.generate_queries(760..800);
+    let count_codes = |max_extra_effort, max_boosted_task_count| {
+        let search_query = |query| {
+            let request = create_request(query, 10);
+            let parameters = SearchParameters {
+                boost: EffortBoost { alignment_threshold: 2.0, max_extra_effort },
+                max_boosted_task_count,
+                ..SearchParameters::new(&request, 0)
+            };
+            let mut search = Search::with_parameters(SHARED.index.get_view().clone(), request, parameters);
+            block_on(search.run(SHARED.index.get_log(), &SHARED.index)).unwrap().scanned_code_count
+        };
+        queries.chunks(DIMENSION).map(search_query).sum::<u64>()
+    };
+    let counts = [count_codes(6, usize::MAX), count_codes(12, 0), count_codes(12, usize::MAX)];
+    assert!(counts[0] <= counts[1] && counts[1] * 10 <= counts[2] * 9, "{counts:?}");
 }
 
 #[test]
