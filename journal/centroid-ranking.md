@@ -62,3 +62,17 @@ The cluster's profile is flat. Its runs have 19,000 rows, so a query has 68 smal
 | Socket system calls | 7% |
 | Futexes, `epoll`, `sched_yield` | 6% |
 | HTTP, RPC, store client, reranking, other libraries | 40% |
+
+## On a million rows
+
+The suspected regression since `3e8d3a9` does not exist in the headline cluster: 4 nodes of 4 threads, 2,000 Zipf queries/s for 12 s, no writes, four alternating runs on an idle machine.
+Recall is 0.988 to 0.989 with 3.17 reads in all. The cluster above was not measured again.
+
+| Build | CPU ms per query | p99, ms |
+|---|---|---|
+| `3e8d3a9` | 3.75, 3.86, 3.90, 3.81 | 94.8, 94.9, 95.1, 94.9 |
+| With the changes of this entry and the [lists of matches](filter-matches.md#segments-of-a-million-rows) | 3.67, 3.47, 3.65, 4.24 | 95.0, 94.7, 95.5, 96.1 |
+| The same with thin link-time optimization | 3.77, 3.64, 3.58, 4.00 | 95.0, 95.1, 94.7, 96.0 |
+
+The median is 5% lower, which is within the range. I expected 4% from link-time optimization, and the `release` profile stays without it. In a profile, the owners' whole search is 28%, the allocator 9%,
+socket calls 10%, and rotation, routing and sign scans 2% or less each. So 40% less would take more than a free search.

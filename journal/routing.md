@@ -118,3 +118,27 @@ copies that cross segments need the neighbor lists of a distributed build. That 
 
 The groups of a run with a small fraction of its region's rows are far from every query, so the score gives them a small part of what they
 hold. The router raises such a run's total to its fraction of the region's.
+
+## Queries that many segments could answer
+
+On four billion rows, short queries took 877 tasks and 3.5 million codes for a recall of 0.995. The router expands two segments per task, so it measured
+about a million group centroids (calculated). The smallest boost has 8 levels for the sake of [rare names](bugs/scattered-neighbors.md), and in a large index each level adds tasks as well as blocks.
+
+Short queries and means of three on 7.2M generated rows in 240 segments. Here a switch applied each option to every query.
+
+| Option | Short: recall | Codes | Tasks | Means: recall | Codes | Tasks |
+|---|---|---|---|---|---|---|
+| 8 extra levels | 0.9850 | 438,000 | 104 | 0.9886 | 1,265,000 | 179 |
+| None | 0.9764 | 166,000 | 51 | 0.9696 | 300,000 | 56 |
+| Half of them for the choice of groups | 0.9844 | 422,000 | 91 | 0.9886 | 1,225,000 | 155 |
+| A quarter | 0.9836 | 372,000 | 71 | 0.9876 | 1,015,000 | 101 |
+| Half of them for the followers' blocks | 0.9846 | 306,000 | 104 | 0.9876 | 766,000 | 179 |
+| **Half for both** | 0.9840 | 293,000 | 91 | 0.9876 | 735,000 | 155 |
+| **8 levels, and one group in `1 + rank / 48`** | 0.9856 | 437,000 | 104 | 0.9894 | 1,265,000 | 178 |
+
+With both bold options, nine filtered cases lost at most 0.002 of recall. The router halves the levels only above 256 tasks, and samples only beyond 256 segments. So smaller
+indexes, on which rare names were measured, give the same answers, and so do most plain queries on four billion rows. The recall check runs through the same code.
+
+In that form, recall was unchanged in 21 cases on 864 generated segments and on 780 real ones, with and without filters. But those segments are so small that a boosted query
+probably visits most of them at either level, and short queries scanned only 11% and 1% fewer codes. **The gain on billions of rows is not measured.** For 1,800 segments of 560 groups,
+the sampling leaves 37% of the centroids (calculated).
