@@ -6,13 +6,16 @@ use super::protocol::TraversalStep;
 use super::row_selection::ScanStatistics;
 use super::segment_scan::SegmentScan;
 use super::sign_scan::needs_sign_scan;
+use crate::ResolvedFilter;
 
 /// A traversal costs about as much as the scan of one match per group, and at least as much as that of this many.
 const MIN_TRAVERSAL_COST: usize = 64;
 
 /// Scans all rows that match the filter, if they are few. Returns whether it has.
 pub(super) fn scan_few_matches(scan: &mut SegmentScan) -> bool {
-    let max_match_count = scan.segment.groups.len().max(MIN_TRAVERSAL_COST);
+    // Any other filter would read its columns until it exceeds the higher limit.
+    let is_materialized = scan.selection.filter.as_ref().is_some_and(ResolvedFilter::is_materialized);
+    let max_match_count = MIN_TRAVERSAL_COST.max(if is_materialized { scan.segment.groups.len() } else { 0 });
     let Some(blocks) = scan.selection.list_matching_blocks(max_match_count) else { return false };
     let mut cells = Vec::with_capacity(blocks.len());
     scan.segment.codes.get_centroids().measure_cells(
