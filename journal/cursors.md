@@ -23,3 +23,17 @@ hashes select the pages. This follows from the code, and was not measured.
 
 Every full page has a `next_cursor`, even if it cannot be continued. Otherwise the limit would look like the end of the rows.
 The cursor is not signed. A forged one only adds conditions, and its values are checked against the schema.
+
+## Cost
+
+A later page is no exact repetition of the first: its rows are spread over more ranges, and lie closer to the next ones. These are reads and recall on 80,000 real embeddings, for 40 queries
+of each kind. A page's recall counts the nearest rows that no earlier page has. Each took 1.00 to 1.02 rounds. [Groups](group-limits.md#one-read-plan) have their own table.
+
+| Rows per page | Page 1 | Page 2 | Page 5 | Page 5 by `offset` |
+|---|---|---|---|---|
+| 10 | 2.8, 0.985 | 3.5, 0.985 | 5.4, 0.987 | 9.0, 0.970 |
+| 50 | 9.0, 0.994 | 12.9, 0.994 | 21.3, 0.994 | 32.1, 0.987 |
+| 10, short queries | 3.9, 0.987 | 5.0, 0.995 | 8.3, 0.977 | 12.4, 0.952 |
+| 50, short queries | 12.4, 0.990 | 19.2, 0.988 | 34.5, 0.988 | 47.8, 0.970 |
+
+**Wrong guess:** that page 5 would stay within twice the bytes of page 1. It has 1.8 to 2.6 times.

@@ -52,6 +52,38 @@ is too small, so the remainder ended before the true cutoff. It is now half as w
 | 30, 3 per document | 1.10, 1.00 | 16.8, 19.9 | 1.000 |
 | 100, 1 per document | 1.37, 1.00 | 77.4, 77.9 | 1.000 |
 
+## One read plan
+
+Those searches each plan their own reads, and each reads the ten best rows of its group to return one. So the ten best documents of a matter took 13 reads, and page 5 of 50
+documents by `offset` read 11.8 times the bytes of page 1.
+
+The planner's traversals already have all candidates. Each group now gets the threshold within which its limit is expected, and the answer gets a cutoff. A row's probability of
+being within both goes into the ordinary range cover, in the ordinary nested steps. After the one round, the exact distances give the expected misses of each step. From the first step
+with too many, the separate searches take over. They also serve `kNN`, `recall_target`, `max_distance` and unindexed patches of a group.
+
+On 80,000 real embeddings of 768 dimensions, a document is the set of rows nearest to one of 4,000 rows. Cells are reads, MB and recall: of 40 queries before, and of 20 after.
+
+| Query | Separate searches | One plan |
+|---|---|---|
+| 50 documents | 27.8, 9.6, 1.000 | 14.5, 3.5, 0.994 |
+| Page 5 by `cursor` | 57.8, 12.5, 1.000 | 44.4, 6.8, 0.987 |
+| Page 5 by `offset` | 342, 92.1, 1.000 | 91.2, 9.1, 0.968 |
+| 10 documents, short queries | 7.8, 2.0, 1.000 | 4.8, 1.1, 0.990 |
+| 50 documents, short queries | 34.8, 9.4, 1.000 | 20.2, 3.4, 0.996 |
+| Page 5 by `cursor` | 74.7, 12.5, 1.000 | 52.7, 7.7, 0.988 |
+| Page 5 by `offset` | 358, 81.9, 1.000 | 113, 8.5, 0.961 |
+
+The ten best documents of the matter take 5.6 reads. The price is recall, which falls to that of a search without groups.
+
+| Tried | Result |
+|---|---|
+| A step fails above 10% of expected misses | Page 5 by `cursor` of short queries took 2.1 rounds. Without any check its recall was still 0.984, and the failures were steps of about 10 rows at 13%. The limit is 20% |
+| Traversals half an error wider | No gain: the misses were among the unread candidates, and not beyond them |
+| A byte costs the square root of the width, as without groups | On generated documents of 12 chunks, page 5 read 6.5 times page 1, in 47 reads. The power 0.75 gave 4.9 times in 55 reads, and the chosen power 1 gave 4.0 times in 67. That is a trade of reads for bytes |
+
+With hundreds of near-identical chunks and a limit of 3, page 1 of four queries reads 2.7 MB instead of 6.4, but page 5 by `cursor` reads 20 MB instead of 15. It probably falls back, since a group is
+excluded from the traversals before all of its contenders are known. A second round of the same plan was not built.
+
 ## Shared reads
 
 Two searches rarely plan equal ranges, so a cache by extent would share little. Each search instead announces its first round, and the round starts when all

@@ -42,6 +42,7 @@ impl TraversalCache {
 }
 
 /// A candidate that a step has taken.
+#[derive(Clone, Debug)]
 pub(super) struct StepRow {
     pub key: RowKey,
     pub estimate: RowEstimate,

@@ -8,8 +8,10 @@ use super::batch_scan::search_in_batches;
 use super::beam::search_beam;
 use super::candidates::{CandidateStream, TraversalCache};
 use super::context::Context;
+use super::group_plan::{GroupAnswer, GroupCandidates};
 use super::look_ahead::LookAhead;
 use super::math::get_sort_key;
+use super::pool::Boundary;
 use super::rerank::{RerankCache, Reranker};
 use super::steps::find_step;
 use super::ties::{compute_max_copy_radius, compute_tie_tolerance};
@@ -17,7 +19,7 @@ use super::{
     EffortBoost, EstimatedRow, Estimates, IndexView, LogMask, RotatedQueries, ScanFilter, ScanQuery,
     SearchBackend, SearchOutput, SearchParameters, SearchRequest, Traversal,
 };
-use crate::{FormatError, LogView};
+use crate::{FormatError, LogView, RowLocation};
 
 /// A verified search merges few ranges, because the network link of its node bounds a recall check.
 const VERIFICATION_RANGE_BYTES: u32 = 60_000;
@@ -155,7 +157,7 @@ impl Search {
         Ok(Some(&self.traversals.0[index].1))
     }
 
-    /// Returns the `top_k` rows of the runs and `log` whose codes are nearest. It reads no record.
+    /// Returns the candidates for the `top_k` nearest rows of the runs and `log`. It reads no record.
     pub async fn estimate_nearest_rows<B: SearchBackend>(
         &mut self,
         log: &LogView,
@@ -165,17 +167,38 @@ impl Search {
             return Ok(Estimates::default());
         };
         let (mut stream, mut rows) = (CandidateStream::new(&context, &mut self.traversals), Vec::new());
+        let mut bound = f32::NEG_INFINITY;
         for step in 0..=context.last_step {
-            rows.extend(stream.take_step(step).await?.0);
+            let (step_rows, boundary) = stream.take_step(step).await?;
+            rows.extend(step_rows);
+            if !context.query.parameters.is_exhaustive {
+                let Boundary { capacity_bound, tie_bound, copy_bound, .. } = boundary;
+                bound = boundary.bound.min(capacity_bound).min(tie_bound).min(copy_bound);
+            }
         }
-        rows.retain(|row| row.estimate.rank_distance.is_finite());
         rows.sort_unstable_by_key(|row| (get_sort_key(row.estimate.distance), row.key));
-        let rows = rows.iter().take(context.request.top_k).map(|row| EstimatedRow {
-            artifact_id: context.get_space(row.key.0).artifact_id,
-            position: row.key.1,
-            squared_distance: row.estimate.distance,
+        let rows = rows.into_iter().map(|candidate| {
+            let (source, position) = candidate.key;
+            let location = RowLocation { run_id: context.get_space(source).artifact_id, position };
+            EstimatedRow { location, squared_distance: candidate.estimate.distance, candidate }
         });
-        Ok(Estimates { rows: rows.collect(), scanned_code_count: stream.work.scanned_code_count })
+        Ok(Estimates { rows: rows.collect(), bound, scanned_code_count: stream.work.scanned_code_count })
+    }
+
+    /// Reads in one round those `candidates` that may be among the `top_k` rows that their groups admit. They must be
+    /// estimates for the same vector, runs and `log`.
+    pub async fn read_groups<B: SearchBackend>(
+        &mut self,
+        candidates: Arc<GroupCandidates>,
+        log: &LogView,
+        backend: &B,
+    ) -> Result<GroupAnswer, B::Error> {
+        let Some(context) = self.inputs.create_context(log, backend)? else {
+            return Ok(GroupAnswer::default());
+        };
+        let (planned_candidates, parameters) = (candidates.clone(), context.query.parameters);
+        let plan = backend.compute_heavy(move || planned_candidates.plan_reads(&parameters)).await;
+        candidates.read_answer(plan, Reranker::new(&context, &mut self.reads)).await
     }
 
     /// Returns the nearest rows of the runs and `log`.

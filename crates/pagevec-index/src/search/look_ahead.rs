@@ -14,7 +14,7 @@ use super::rerank::Reranker;
 
 /// The effort levels that the read plan of a filtered query gains. Its rows can be so scattered that no range yields a
 /// further neighbor, and then the plan misses all that it is allowed to.
-const FILTER_READ_EFFORT: f32 = 9.0;
+pub(super) const FILTER_READ_EFFORT: f32 = 9.0;
 
 pub(super) struct LookAhead<'a, 'b, B> {
     pub reranker: &'a mut Reranker<'b, B>,

@@ -15,6 +15,7 @@ mod density;
 mod descent;
 mod driver;
 mod error_model;
+mod group_plan;
 mod log_mask;
 mod log_scan;
 mod look_ahead;
@@ -53,6 +54,7 @@ pub use boost::EffortBoost;
 #[cfg(feature = "test-support")]
 pub use descent::trace_descent;
 pub use driver::Search;
+pub use group_plan::{GroupAnswer, GroupCandidates};
 pub use log_mask::LogMask;
 #[cfg(feature = "test-support")]
 pub use memory::{MemoryIndex, MemoryTraffic};

@@ -44,14 +44,31 @@ pub(super) fn compute_crowding(row_count: usize, width: usize) -> f32 {
 
 impl ReadPlan {
     /// Appends the step for the `width` nearest rows, whose candidates have been appended to `rows`.
-    pub fn add_step(mut self, width: usize, boundary: Boundary, parameters: &SearchParameters) -> Self {
-        let unread = self.mark_read_rows((0..self.rows.len()).collect());
+    pub fn add_step(self, width: usize, boundary: Boundary, parameters: &SearchParameters) -> Self {
         // An exhaustive search needs every candidate.
         let row_count = if parameters.is_exhaustive { self.rows.len().max(width) } else { width };
-        let (probabilities, old_count) = (self.compute_probabilities(row_count), self.ranges.len());
+        let probabilities = self.compute_probabilities(row_count);
+        // The answer must be full even if the log masks every row that it may mask.
+        let spare_count = self.list_live_rows().count().saturating_sub(row_count);
         // Without dearer bytes, a wide search would read most of the rows near the query several times over.
         let byte_factor = width as f32 / get_step_width(0) as f32 / compute_crowding(self.rows.len(), width);
-        let byte_cost = byte_factor.sqrt() * parameters.read_cost / parameters.bytes_per_read;
+        self.cover_step(width, boundary, &probabilities, spare_count, byte_factor.sqrt(), parameters)
+    }
+
+    /// Like [`Self::add_step`], with the probability that each row is in the answer. At most `spare_count` stay unread,
+    /// and `byte_factor` multiplies the cost of a byte.
+    pub fn cover_step(
+        mut self,
+        width: usize,
+        boundary: Boundary,
+        probabilities: &[f32],
+        spare_count: usize,
+        byte_factor: f32,
+        parameters: &SearchParameters,
+    ) -> Self {
+        let unread = self.mark_read_rows((0..self.rows.len()).collect());
+        let old_count = self.ranges.len();
+        let byte_cost = byte_factor * parameters.read_cost / parameters.bytes_per_read;
         let mirrored_rows = self.rows.iter().filter(|row| row.is_mirrored && row.read_step != usize::MAX);
         let mirrored_ids = FxHashSet::from_iter(mirrored_rows.map(|row| row.records[0].artifact_id));
         // An old range is worth what it costs, so a range that contains it pays only for the added bytes.
@@ -68,8 +85,6 @@ impl ReadPlan {
         let mut cover = RangeCover::new(old_items.chain(new_items), byte_cost);
         let (mut miss_count, mut unread_count) =
             (cover.values[old_count..].iter().sum::<f32>(), unread.len());
-        // The answer must be full even if the log masks every row that it may mask.
-        let spare_count = self.list_live_rows().count().saturating_sub(row_count);
         loop {
             let is_required =
                 unread_count > spare_count || miss_count > parameters.max_miss_share * width as f32;

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attributes, Filter, RowId};
+use super::candidates::StepRow;
+use crate::{Attributes, Filter, RowId, RowLocation};
 
 /// How a search finds its candidates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +75,7 @@ pub struct SearchOutput {
     /// Ordered by distance, then by id.
     pub hits: Vec<Hit>,
     /// Where each of `hits` is stored.
-    pub locations: Vec<crate::RowLocation>,
+    pub locations: Vec<RowLocation>,
     /// Sequential rounds of reads.
     pub read_rounds: u32,
     pub read_count: u32,
@@ -93,14 +94,20 @@ pub struct SearchOutput {
     pub has_found_excluded_row: bool,
 }
 
-/// A live row that matches the filter.
-#[derive(Clone, Copy, Debug)]
+/// A candidate that matches the filter.
+#[derive(Clone, Debug)]
 pub struct EstimatedRow {
-    /// The id of its run or log object.
-    pub artifact_id: u128,
-    pub position: u32,
+    pub location: RowLocation,
+    pub(super) candidate: StepRow,
     /// Comparable only with other estimates for the same query vector.
     pub squared_distance: f32,
+}
+
+impl EstimatedRow {
+    /// Returns false if only its record can show whether the log has deleted or overwritten it.
+    pub fn is_live(&self) -> bool {
+        self.candidate.estimate.rank_distance.is_finite()
+    }
 }
 
 /// The result of [`Search::estimate_nearest_rows`](super::Search::estimate_nearest_rows).
@@ -108,5 +115,8 @@ pub struct EstimatedRow {
 pub struct Estimates {
     /// Nearest first.
     pub rows: Vec<EstimatedRow>,
+    /// `rows` has all scanned rows that may be within this squared distance. It is negative infinity if the search would
+    /// be exhaustive, so that no approximate answer is built from them.
+    pub bound: f32,
     pub scanned_code_count: u64,
 }

@@ -62,6 +62,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         "keyless first attempt after its retry",
         "later page",
         "namespace deletion",
+        "one read plan for a group limit",
         "partial recall check",
         "patch by filter",
         "patch by id",

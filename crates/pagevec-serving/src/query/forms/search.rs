@@ -101,13 +101,23 @@ fn has_same_search(known: &LoadedVersion, confirmed: &LoadedVersion, request: &S
         && (Arc::ptr_eq(patches[0], patches[1]) || !request.filter.as_ref().is_some_and(is_rewritten))
 }
 
-/// Runs `search`, and turns the stored attributes of the hits into those of `version`.
+/// Runs `search`, and returns its hits with their current attributes.
 pub(super) async fn run_search(
     search: &mut Search,
     version: &LoadedVersion,
     backend: &Backend<'_>,
 ) -> Result<SearchOutput> {
     let mut output = search.run(&version.log, backend).await?;
+    apply_patches(&mut output, version, backend).await?;
+    Ok(output)
+}
+
+/// Turns the stored attributes of the hits into those of `version`.
+pub(super) async fn apply_patches(
+    output: &mut SearchOutput,
+    version: &LoadedVersion,
+    backend: &Backend<'_>,
+) -> Result<()> {
     if output.hits.iter().any(|hit| hit.attributes.is_some()) {
         for (index, patch) in
             backend.segments.find_overlay_patches(&version.index.run_set, &output.locations).await?
@@ -121,7 +131,7 @@ pub(super) async fn run_search(
             version.log.get_patches().patch_attributes(&hit.id, attributes);
         }
     }
-    Ok(output)
+    Ok(())
 }
 
 impl QueryService {

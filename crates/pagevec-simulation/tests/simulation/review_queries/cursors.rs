@@ -13,7 +13,7 @@ async fn read_page(node: &Node, request: &ReadRequest, cursor: Option<Cursor>) -
 
 impl Archive {
     /// Reads the next page from another node than the last one, and checks it.
-    async fn add_page(
+    pub(super) async fn add_page(
         &self,
         history: &mut PageHistory,
         request: &ReadRequest,
@@ -106,7 +106,7 @@ async fn fifth_page_keeps_its_recall() {
     for (top_k, group_limit) in [(10, limit_per_document(1)), (20, limit_per_document(3)), (100, None)] {
         let mut read_bytes = [0; 5];
         let mut found_count = 0;
-        for _ in 0..4 {
+        for _ in 0..8 {
             let vector = draw_vector(random, &[0.0; SHAPE.dimension], 1.0);
             let request = create_search(&vector, top_k);
             let request = ReadRequest::Search { request, offset: 0, group_limit: group_limit.clone() };
@@ -118,8 +118,8 @@ async fn fifth_page_keeps_its_recall() {
             let fifth_page = expected[4 * top_k..5 * top_k].iter();
             found_count += fifth_page.filter(|(_, row)| history.rows.contains(row)).count();
         }
-        println!("top_k {top_k}: {found_count} of {} rows, bytes by page {read_bytes:?}", 4 * top_k);
-        assert!(found_count as f64 >= 0.95 * (4 * top_k) as f64);
+        println!("top_k {top_k}: {found_count} of {} rows, bytes by page {read_bytes:?}", 8 * top_k);
+        assert!(found_count as f64 >= 0.95 * (8 * top_k) as f64);
     }
 }
 

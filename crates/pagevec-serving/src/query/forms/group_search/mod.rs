@@ -1,7 +1,8 @@
 //! The nearest rows with at most a given number per group. See `journal/group-limits.md`.
 //!
-//! The rows are divided among ordinary searches: one for each group that has many rows near the query, and one for all
-//! other rows. `plan.rs` finds those groups from the codes in memory, so the searches usually share one read round.
+//! `plan.rs` finds the candidates and their groups from the codes in memory, and one read plan usually ranks them. The
+//! positions that it leaves open are filled by ordinary searches: one for each group that has many rows near the query,
+//! and one for all other rows.
 
 mod plan;
 
@@ -11,12 +12,14 @@ use std::sync::Arc;
 use futures::future::{try_join, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_error::Result;
-use pagevec_index::{Filter, Hit, ScalarType, Search, SearchOutput, SearchRequest, Strategy, ValueKey};
-use rustc_hash::FxHashSet;
+use pagevec_index::{
+    Filter, GroupAnswer, Hit, ScalarType, Search, SearchOutput, SearchRequest, Strategy, ValueKey,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::plan::Planner;
 use super::groups::Group;
-use super::search::{conform_search, run_search};
+use super::search::{apply_patches, conform_search, run_search};
 use super::{Page, ReadOutput};
 use crate::query::shared_round::RoundTicket;
 use crate::query::version_reader::VersionReader;
@@ -37,6 +40,16 @@ pub struct PartialSearch {
 
 /// The hits of a [`PartialSearch`], and its work as an output without hits.
 type PartialOutput = (Vec<GroupedHit>, SearchOutput);
+
+#[derive(Default)]
+struct Answer {
+    /// In the order of their positions.
+    rows: Vec<GroupedHit>,
+    /// The number of leading positions that are final, including those for which no row exists.
+    final_width: usize,
+    /// An output without hits.
+    work: SearchOutput,
+}
 
 struct GroupSearch<'a> {
     reader: VersionReader<'a>,
@@ -93,12 +106,69 @@ impl GroupSearch<'_> {
     /// Returns the rows from position `page.offset` to `top_k`.
     ///
     /// As in an ordinary search, each step fills the positions up to its width and does not depend on later steps. So
-    /// pages are disjoint. Exact answers agree without common steps.
-    async fn find_page(self, ticket: Option<RoundTicket>) -> Result<ReadOutput> {
+    /// pages are disjoint.
+    async fn find_page(self, mut ticket: Option<RoundTicket>) -> Result<ReadOutput> {
+        let top_k = self.request.top_k;
+        let mut planner = Planner::new(&self);
+        let mut answer = Answer::default();
+        if self.allows_one_plan() {
+            planner.plan_steps(top_k).await?;
+        }
+        if planner.candidates.get_planned_width() > 0 {
+            // The state of this planner depends on `top_k`.
+            let finished_planner = std::mem::replace(&mut planner, Planner::new(&self));
+            answer = self.read_candidates(finished_planner, ticket.take()).await?;
+        }
+        if answer.final_width < top_k {
+            self.fill_open_positions(&mut answer, planner, ticket).await?;
+        }
+        let Answer { rows, work: mut output, .. } = answer;
+        let rows = Vec::from_iter(rows.into_iter().take(top_k).skip(self.page.offset));
+        let continuation = self.page.continue_search(rows.iter().map(|(group, hit)| (&hit.id, &group[..])));
+        output.hits = rows.into_iter().map(|(_, hit)| Arc::unwrap_or_clone(hit)).collect();
+        output.hits.sort_by(compare_hits);
+        Ok(ReadOutput { continuation, ..output.into() })
+    }
+
+    /// Returns whether the default recall suffices, and the columns have the current groups.
+    fn allows_one_plan(&self) -> bool {
+        let SearchRequest { strategy, recall_target, distance_limit, .. } = self.request;
+        let patches = self.reader.version.log.get_patches();
+        strategy == Strategy::LookAhead
+            && recall_target.is_none()
+            && distance_limit.is_none()
+            && patches.select_patched_rows(&self.limit.attributes).is_none()
+    }
+
+    /// Reads the likely rows among the candidates of `planner` in one round.
+    async fn read_candidates(&self, planner: Planner<'_>, ticket: Option<RoundTicket>) -> Result<Answer> {
+        let VersionReader { service, version, state, .. } = self.reader;
+        service.environment.count_event_if(true, "one read plan for a group limit");
+        let mut search = service.create_conformed_search(version, self.request.clone(), 0).await?;
+        let reads = &state.open_search((self.request_index, None)).reads;
+        let _membership = reads.join_round(ticket);
+        let backend = service.create_backend(version, &search, reads);
+        let GroupAnswer { mut output, group_indexes, final_width } =
+            search.read_groups(planner.candidates.into(), &version.log, &backend).await?;
+        apply_patches(&mut output, version, &backend).await?;
+        output.scanned_code_count += planner.scanned_code_count;
+        let groups = FxHashMap::from_iter(planner.group_indexes.iter().map(|(group, index)| (index, group)));
+        let rows = group_indexes.iter().zip(output.hits.drain(..));
+        let rows = rows.map(|(index, hit)| (groups[index].clone(), Arc::new(hit))).collect();
+        Ok(Answer { rows, final_width, work: output })
+    }
+
+    /// Extends `answer` to `top_k` with separate searches. Exact answers agree without common steps.
+    async fn fill_open_positions(
+        &self,
+        answer: &mut Answer,
+        mut planner: Planner<'_>,
+        ticket: Option<RoundTicket>,
+    ) -> Result<()> {
         let SearchRequest { top_k, strategy, .. } = self.request;
-        let widths =
-            if strategy == Strategy::Exhaustive { vec![top_k.max(1)] } else { list_step_widths(top_k) };
-        let (mut planner, mut remainders) = (Planner::new(&self), Vec::new());
+        let mut widths = if strategy == Strategy::Exhaustive { vec![top_k] } else { list_step_widths(top_k) };
+        widths.retain(|&width| width > answer.final_width);
+        let mut remainders = Vec::new();
         for &width in &widths {
             remainders.push(planner.plan_remainder(width).await?);
         }
@@ -131,19 +201,15 @@ impl GroupSearch<'_> {
                 remainder.groups.iter().flat_map(|group| group_outputs[group].0.clone()).collect();
             steps.push(self.finish_step(width, group_hits, remainder, output).boxed());
         }
-        let (mut output, mut answer) = (SearchOutput::default(), Vec::new());
+        let earlier_round_count = answer.work.read_rounds;
         let group_works = group_outputs.into_values().map(|(_, work)| (Vec::new(), work));
         for (hits, work) in try_join_all(steps).await?.into_iter().chain(group_works) {
-            extend_answer(&mut answer, hits, &self.page);
-            output.read_rounds = output.read_rounds.max(work.read_rounds);
-            output.scanned_code_count += work.scanned_code_count;
+            extend_answer(&mut answer.rows, hits, &self.page);
+            answer.work.read_rounds = answer.work.read_rounds.max(earlier_round_count + work.read_rounds);
+            answer.work.scanned_code_count += work.scanned_code_count;
         }
-        output.scanned_code_count += planner.scanned_code_count;
-        let rows = Vec::from_iter(answer.into_iter().take(top_k).skip(self.page.offset));
-        let continuation = self.page.continue_search(rows.iter().map(|(group, hit)| (&hit.id, &group[..])));
-        output.hits = rows.into_iter().map(|(_, hit)| Arc::unwrap_or_clone(hit)).collect();
-        output.hits.sort_by(compare_hits);
-        Ok(ReadOutput { continuation, ..output.into() })
+        answer.work.scanned_code_count += planner.scanned_code_count;
+        Ok(())
     }
 
     /// Returns the `width` nearest rows that the limit admits. `group_hits` are those of the groups that `remainder`

@@ -1,10 +1,10 @@
-//! Finds, without reading a record, the groups that would crowd out the others, and how wide the search for those
-//! others must be. A plan affects only the cost and the recall, so it uses estimated distances and ignores patches.
+//! Finds, without reading a record, the candidates and their groups. Each traversal excludes the groups that have crowded
+//! out the others. It uses estimated distances, and ignores the log's patches of groups.
 
 use std::collections::BTreeMap;
 
 use pagevec_error::Result;
-use pagevec_index::{RowLocation, SearchRequest, Strategy};
+use pagevec_index::{GroupCandidates, SearchRequest, Strategy};
 use rustc_hash::FxHashMap;
 
 use super::{Group, GroupSearch, PartialSearch};
@@ -23,6 +23,10 @@ pub(super) struct Planner<'a> {
     /// The rows of all other groups, up to the estimate `horizon`.
     rows: Vec<(f32, Group)>,
     horizon: f32,
+    /// All candidates so far.
+    pub candidates: GroupCandidates,
+    /// The index of each of their groups.
+    pub group_indexes: FxHashMap<Group, usize>,
     pub scanned_code_count: u64,
 }
 
@@ -34,21 +38,27 @@ impl<'a> Planner<'a> {
             large_groups: BTreeMap::new(),
             rows: Vec::new(),
             horizon: f32::MIN,
+            candidates: GroupCandidates::default(),
+            group_indexes: FxHashMap::default(),
             scanned_code_count: 0,
         }
+    }
+
+    /// Adds steps to `candidates` up to `top_k`, or to the first whose rows the traversals may lack.
+    pub async fn plan_steps(&mut self, top_k: usize) -> Result<()> {
+        while self.candidates.get_planned_width() < top_k {
+            let cutoff = self.extend_to_width(self.candidates.get_next_width()).await?;
+            if !self.candidates.add_step(cutoff) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Returns a search that, with one of each group that it excludes, is expected to find the `width` nearest rows
     /// that the limit admits.
     pub async fn plan_remainder(&mut self, width: usize) -> Result<PartialSearch> {
-        let planned_count = width + width.div_ceil(ROWS_PER_SPARE_ROW);
-        let min_large_count = self.search.limit.max_row_count.min(width) + self.min_excess_row_count;
-        let mut cutoff = self.find_cutoff(planned_count);
-        while cutoff > self.horizon {
-            // Narrow while groups are being excluded, and otherwise twice as wide each time.
-            self.extend_horizon(MAX_ROW_COUNT.min(2 * (self.rows.len() + min_large_count))).await?;
-            cutoff = self.find_cutoff(planned_count);
-        }
+        let cutoff = self.extend_to_width(width).await?;
         let row_count = self.rows.iter().filter(|row| row.0 <= cutoff).count();
         let groups = self.large_groups.iter().filter(|(_, distances)| distances[0] <= cutoff);
         Ok(PartialSearch {
@@ -58,6 +68,19 @@ impl<'a> Planner<'a> {
             // shows that none is missing.
             top_k: row_count + row_count / 2 + 1,
         })
+    }
+
+    /// Extends the horizon beyond the `width` nearest rows that the limit admits, and returns the estimate it has passed.
+    async fn extend_to_width(&mut self, width: usize) -> Result<f32> {
+        let planned_count = width + width.div_ceil(ROWS_PER_SPARE_ROW);
+        let min_large_count = self.search.limit.max_row_count.min(width) + self.min_excess_row_count;
+        let mut cutoff = self.find_cutoff(planned_count);
+        while cutoff > self.horizon {
+            // Narrow while groups are being excluded, and otherwise twice as wide each time.
+            self.extend_horizon(MAX_ROW_COUNT.min(2 * (self.rows.len() + min_large_count))).await?;
+            cutoff = self.find_cutoff(planned_count);
+        }
+        Ok(cutoff)
     }
 
     /// Returns the estimate of row number `row_count` among the known rows that the limit admits.
@@ -83,6 +106,7 @@ impl<'a> Planner<'a> {
             let max_row_count = self.search.page.get_group_capacity(group);
             // A patch can have moved rows out of a group without capacity.
             if max_row_count > 0 && distances.len() >= max_row_count + self.min_excess_row_count {
+                self.candidates.exclude_group(self.group_indexes[group]);
                 self.large_groups.entry(group.clone()).or_insert_with(|| distances[..max_row_count].to_vec());
             }
         }
@@ -95,22 +119,34 @@ impl<'a> Planner<'a> {
     }
 
     async fn estimate_rows(&mut self, top_k: usize) -> Result<Vec<(f32, Group)>> {
-        let GroupSearch { reader, request, limit, .. } = self.search;
+        let GroupSearch { reader, request, page, limit, .. } = self.search;
         let VersionReader { service, version, state, .. } = reader;
         let request = SearchRequest { strategy: Strategy::LookAhead, recall_target: None, ..request.clone() };
         let partial =
             PartialSearch { groups: self.large_groups.keys().cloned().collect(), is_outside: true, top_k };
         let mut search = self.search.create_search(request, &partial).await?;
         let backend = service.create_backend(version, &search, &state.lookups);
-        let estimates = search.estimate_nearest_rows(&version.log, &backend).await?;
+        let mut estimates = search.estimate_nearest_rows(&version.log, &backend).await?;
         self.scanned_code_count += estimates.scanned_code_count;
-        let locations =
-            estimates.rows.iter().map(|row| RowLocation { run_id: row.artifact_id, position: row.position });
+        let locations = Vec::from_iter(estimates.rows.iter().map(|row| row.location));
         let _guard = state.lookups.lock_stage().await;
-        let mut groups = reader.fetch_indexed_groups(limit, Vec::from_iter(locations)).await?;
-        let rows = estimates.rows.iter();
-        Ok(rows
-            .filter_map(|row| Some((row.squared_distance, groups.remove(&(row.artifact_id, row.position))?)))
-            .collect())
+        let mut groups = reader.fetch_indexed_groups(limit, locations).await?;
+        let mut rows = Vec::new();
+        let mut group_indexes = Vec::new();
+        estimates.rows.retain(|row| {
+            let Some(group) = groups.remove(&(row.location.run_id, row.location.position)) else {
+                return false;
+            };
+            let add_group = |group: &Group| self.candidates.add_group(page.get_group_capacity(group));
+            group_indexes.push(*self.group_indexes.entry(group.clone()).or_insert_with_key(add_group));
+            if row.is_live() && rows.len() < top_k {
+                rows.push((row.squared_distance, group));
+            }
+            true
+        });
+        let previous_bytes = self.candidates.get_memory_bytes();
+        self.candidates.add_estimates(estimates, group_indexes);
+        state.lookups.quota.charge_bytes(self.candidates.get_memory_bytes() - previous_bytes)?;
+        Ok(rows)
     }
 }
