@@ -37,3 +37,9 @@ scalar codes.
 
 What remains is linear: about 10 ns per row for a count by one scalar, and 65 ns with an array. At 4 billion rows that extrapolates to 40 and 260 CPU-seconds
 over all nodes, so such queries need a filter there. With long ids, a segment repeats its selection to list its pages, up to four passes in all.
+
+## Returned attributes
+
+A lookup of 10,000 ids with one filterable attribute read 8,618 records. The sort keys and groups of its rows are already known, and one more select returns other scalars by position.
+A segment answers that only from columns that it holds, since a page of a column or a dictionary would cost a read per attribute instead of one per row. The other rows are read as before.
+So are arrays, whose columns lack the order, and floats that are zero, whose keys lack the sign.

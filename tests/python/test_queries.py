@@ -212,3 +212,24 @@ def test_unsupported_queries_are_refused(namespace):
         namespace.multi_query(queries=[{"rank_by": ("id", "asc"), "top_k": 1}], rerank_by={"model": "large"})
     with pytest.raises(turbopuffer.BadRequestError, match="euclidean_squared"):
         namespace.query(rank_by=("id", "asc"), top_k=1, distance_metric="cosine_distance")
+
+
+def test_filterable_scalars_are_returned_without_a_read(namespace):
+    query = {"rank_by": ("date", "desc"), "top_k": ROW_COUNT}
+    answer = namespace.query(**query, include_attributes=["date", "matter"])
+    whole_rows = namespace.query(**query, include_attributes=["date", "matter", "custodians"]).to_dict()[
+        "rows"
+    ]
+    assert answer.performance.store_reads == 0
+    assert answer.to_dict()["rows"] == [
+        {name: value for name, value in row.items() if name != "custodians"} for row in whole_rows
+    ]
+
+
+def test_a_negative_zero_keeps_its_sign(create_client):
+    namespace = create_client().namespace("zeros")
+    rows = [{"id": id, "vector": [1, id], "weight": weight} for id, weight in enumerate([-0.0, 0.0, 1.5])]
+    namespace.write(upsert_rows=rows, schema={"weight": "float"}, distance_metric="euclidean_squared")
+    for names in (["weight"], ["weight", "vector"]):
+        found_rows = namespace.query(top_k=3, include_attributes=names).rows
+        assert [str(float(row.weight)) for row in found_rows] == ["-0.0", "0.0", "1.5"]

@@ -87,7 +87,12 @@ impl SelectQuery {
     /// Returns the positions in each run or log object, if the query names its rows by them.
     pub fn get_positions(&self) -> Option<&BTreeMap<u128, RoaringBitmap>> {
         let SelectMode::Attributes(select) = &self.mode else { return None };
-        if let AttributeOutput::RowsAt(positions) = &select.output { Some(positions) } else { None }
+        match &select.output {
+            AttributeOutput::RowsAt(positions) | AttributeOutput::ResidentRowsAt(positions) => {
+                Some(positions)
+            }
+            _ => None,
+        }
     }
 
     fn uses_digests(&self) -> bool {

@@ -235,6 +235,8 @@ pub struct LookupRequest {
     pub include_vector: bool,
     /// Whether to return attributes.
     pub include_attributes: bool,
+    /// Restricts those to these names. Without `include_vector`, they can then come from columns instead of records.
+    pub attribute_names: Option<Vec<String>>,
 }
 
 /// A row that a lookup found.

@@ -58,6 +58,7 @@ impl Simulation {
                 descending: random.draw_bool(0.5),
                 include_vector: true,
                 include_attributes: true,
+                attribute_names: None,
             }),
             _ => {
                 let strategy = random.choose(&[Strategy::LookAhead, Strategy::Exhaustive]);
@@ -78,6 +79,12 @@ impl Simulation {
         let (shape, query) =
             (self.choose_shape(name), Query { strategy: Strategy::LookAhead, ..Query::exact(3) });
         let mut requests = self.draw_reads(shape);
+        requests.push(ReadRequest::Lookup(LookupRequest {
+            limit: 200,
+            include_attributes: true,
+            attribute_names: Some(vec!["group".to_owned()]),
+            ..LookupRequest::default()
+        }));
         requests.push(ReadRequest::Search {
             request: query.create_request(shape),
             offset: 0,

@@ -13,7 +13,7 @@ use crate::reads::DISTANCE_TOLERANCE;
 use crate::table::Shape;
 
 /// Panics unless `result` is a permitted answer to `request`. `rows` are the live rows with all their fields, and the
-/// request must include those fields and have a conformed filter.
+/// request must include those fields, unless it is a lookup with `attribute_names`, and have a conformed filter.
 pub fn check_read(shape: Shape, rows: &[FoundRow], request: &ReadRequest, result: &ReadResult) {
     check_read_after(shape, rows, request, result, &[]);
 }
@@ -94,7 +94,14 @@ fn look_up_rows(
     rows.sort_by(|left, right| orient(left.id.cmp(&right.id), request.descending));
     rows.sort_by(|left, right| compare_sort_keys(left, right, &request.sort_keys));
     apply_group_limit(&mut rows, request.group_limit.as_ref(), earlier_rows);
-    rows.into_iter().take(request.limit).skip(request.offset).cloned().collect()
+    let mut rows = Vec::from_iter(rows.into_iter().take(request.limit).skip(request.offset).cloned());
+    for row in &mut rows {
+        row.vector.take_if(|_| !request.include_vector);
+        if let Some((attributes, names)) = row.attributes.as_mut().zip(request.attribute_names.as_ref()) {
+            attributes.retain(|name| names.iter().any(|other| other == name));
+        }
+    }
+    rows
 }
 
 fn count_groups(rows: &[&FoundRow], request: &GroupCountRequest) -> Vec<GroupCount> {

@@ -41,6 +41,8 @@ pub enum AttributeOutput {
     AllRows,
     /// The rows at these positions of each run or log object, without their ids.
     RowsAt(BTreeMap<u128, RoaringBitmap>),
+    /// Likewise, but without the rows of segments that would have to load a page for one of the attributes.
+    ResidentRowsAt(BTreeMap<u128, RoaringBitmap>),
 }
 
 /// Selects the first rows in the order of some attributes and then of the id.
@@ -121,7 +123,9 @@ impl AttributeSelect {
             AttributeOutput::FirstRows(RowOrder { limit, .. }) | AttributeOutput::GroupCounts { limit } => {
                 limit
             }
-            AttributeOutput::AllRows | AttributeOutput::RowsAt(_) => usize::MAX,
+            AttributeOutput::AllRows | AttributeOutput::RowsAt(_) | AttributeOutput::ResidentRowsAt(_) => {
+                usize::MAX
+            }
         }
     }
 
@@ -131,7 +135,9 @@ impl AttributeSelect {
         match &self.output {
             AttributeOutput::FirstRows(order) => order.reduce_rows(rows),
             AttributeOutput::GroupCounts { limit } => reduce_groups(groups, *limit),
-            AttributeOutput::AllRows | AttributeOutput::RowsAt(_) => rows.sort_by_key(|row| row.record),
+            AttributeOutput::AllRows | AttributeOutput::RowsAt(_) | AttributeOutput::ResidentRowsAt(_) => {
+                rows.sort_by_key(|row| row.record)
+            }
         }
     }
 
@@ -160,6 +166,12 @@ impl AttributeSelect {
         self.returns_ids() && data.segment.get_resident_ids().is_none()
     }
 
+    fn omits_segment(&self, data: &SegmentData) -> bool {
+        let needs_page =
+            |name: &String| data.find_missing_column(name).is_some() || data.has_paged_dictionary(name);
+        matches!(self.output, AttributeOutput::ResidentRowsAt(_)) && self.attributes.iter().any(needs_page)
+    }
+
     /// Returns false if [`Self::list_missing_pages`] is empty in `stage` for any rows.
     pub(crate) fn may_need_pages(&self, stage: PageStage, data: &SegmentData) -> bool {
         let mut names = self.attributes.iter();
@@ -176,7 +188,7 @@ impl AttributeSelect {
         data: &SegmentData,
         matches: &RowMask,
     ) -> Result<Vec<Extent>, FormatError> {
-        if matches.iterate_rows().next().is_none() {
+        if matches.iterate_rows().next().is_none() || self.omits_segment(data) {
             return Ok(Vec::new());
         }
         let mut pages: Vec<_> =
@@ -235,7 +247,7 @@ impl AttributeSelect {
                     .for_each(|row| rows.insert_row(row));
             }
             AttributeOutput::AllRows => rows.insert_all(matches),
-            AttributeOutput::RowsAt(positions) => {
+            AttributeOutput::RowsAt(positions) | AttributeOutput::ResidentRowsAt(positions) => {
                 (positions.get(&segment.get_run_id()).into_iter().flatten())
                     .filter_map(|position| position.checked_sub(segment.get_first_position()))
                     .filter(|&row| matches.contains_row(row as usize))
@@ -252,6 +264,9 @@ impl AttributeSelect {
         data: &SegmentData,
         matches: &RowMask,
     ) -> Result<(), FormatError> {
+        if self.omits_segment(data) {
+            return Ok(());
+        }
         let (segment, columns) = (&data.segment, self.open_columns(data)?);
         let patched = PatchedRows::new(data, &self.attributes, matches);
         match self.select_in_segment(data, &columns, matches, &patched) {

@@ -170,6 +170,7 @@ fn draw_read(random: &Random) -> ReadRequest {
             descending: random.draw_bool(0.5),
             include_vector: true,
             include_attributes: true,
+            attribute_names: None,
         }),
         _ => {
             let request = SearchRequest {
@@ -200,6 +201,7 @@ async fn check_random_reads(seed: u64, create_id: fn(u64) -> RowId) {
         for _ in 0..10 {
             archive.read_checked(&Vec::from_iter((0..10).map(|_| draw_read(random)))).await;
         }
+        check_column_values(&archive, seed + round).await;
         let draw_patch = |number| {
             let (mut patch, values) = (Patch::default(), draw_attributes(random));
             for name in SCALAR_NAMES.into_iter().chain(["tags"]).filter(|_| random.draw_bool(0.4)) {
@@ -213,6 +215,22 @@ async fn check_random_reads(seed: u64, create_id: fn(u64) -> RowId) {
         archive.write_rows(rows, patches, list_numbers(2).map(create_id).collect()).await;
     }
     check_memory_limit(&archive.nodes[0]).await;
+}
+
+/// Lookups of some attributes read records only for floats that are zero, for arrays, and for dictionaries in pages.
+async fn check_column_values(archive: &Archive, seed: u64) {
+    let random = &Random::new(seed);
+    for _ in 0..40 {
+        let ReadRequest::Lookup(lookup) = draw_read(random) else { continue };
+        let names =
+            BTreeSet::from_iter(SCALAR_NAMES.into_iter().chain(["tags"]).filter(|_| random.draw_bool(0.3)));
+        let attribute_names = Some(names.iter().map(|&name| name.to_owned()).collect());
+        let request = ReadRequest::Lookup(LookupRequest { include_vector: false, attribute_names, ..lookup });
+        let outcome = archive.read_checked(&[request]).await;
+        if names.is_disjoint(&["weight", "tags", "title"].into()) {
+            assert_eq!(outcome.statistics.store_reads, 0, "{names:?}");
+        }
+    }
 }
 
 /// 16 copies of each read retain more than the pool has. The size of one search depends on its read plan.

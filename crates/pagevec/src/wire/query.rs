@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use pagevec_index::limits::MAX_ATTRIBUTE_COUNT;
 use pagevec_index::{
     Filter, ID_FIELD, Metric, Ranking, Schema, SearchRequest, Strategy, VECTOR_FIELD, parse_metric,
 };
@@ -100,6 +101,14 @@ impl Projection {
         let Some(name) = self.names.iter().find(|name| !is_known(name)) else { return Ok(()) };
         let field = if self.is_inverted { "exclude_attributes" } else { "include_attributes" };
         Err(ApiError::invalid(format!("{field}: attribute {name:?} not found in the schema")))
+    }
+
+    /// Returns `None` if the response has all attributes but some, or none at all. More names than a schema can have are
+    /// refused later.
+    fn list_attribute_names(&self) -> Option<Vec<String>> {
+        let names = self.names.iter().filter(|name| *name != ID_FIELD && *name != VECTOR_FIELD);
+        let names = Vec::from_iter(names.take(MAX_ATTRIBUTE_COUNT).cloned());
+        Some(names).filter(|names| !self.is_inverted && !names.is_empty())
     }
 
     fn includes_any_attribute(&self) -> bool {
@@ -270,6 +279,7 @@ impl ParsedQuery {
                     descending,
                     include_vector,
                     include_attributes,
+                    attribute_names: projection.list_attribute_names(),
                 })
             }
         };

@@ -64,27 +64,32 @@ impl QueryService {
         rows.drain(..request.offset.min(rows.len()));
         let keyed_ids = rows.iter().map(|(keys, found)| (&found.id, &keys[..]));
         let continuation = page.continue_lookup(keyed_ids, request.sort_keys.len());
-        let matches = Vec::from_iter(rows.into_iter().map(|(_, found)| found));
-        let needs_records = (request.include_vector || request.include_attributes) && !matches.is_empty();
-        let rows = if needs_records {
-            let mut batch = read_current_rows(&self.segment_client, version, reads, &matches).await?;
-            let attributes = std::mem::take(&mut batch.attributes);
-            let rows = matches.into_iter().zip(attributes).enumerate().map(|(index, (found, attributes))| {
-                FoundRow {
-                    id: found.id,
-                    vector: request.include_vector.then(|| batch.get_vector(index).to_vec()),
-                    attributes: request.include_attributes.then_some(attributes),
+        let column_values = self.fetch_column_values(namespace, version, request, &rows, reads).await?;
+        let mut found_rows = Vec::new();
+        let mut record_indexes = Vec::new();
+        let mut records = Vec::new();
+        for ((_, found), attributes) in rows.into_iter().zip(column_values) {
+            if attributes.is_none() && (request.include_vector || request.include_attributes) {
+                record_indexes.push(found_rows.len());
+                records.push(found.clone());
+            }
+            let attributes = attributes.filter(|_| request.include_attributes);
+            found_rows.push(FoundRow { id: found.id, vector: None, attributes });
+        }
+        let needs_records = !records.is_empty();
+        if needs_records {
+            let mut batch = read_current_rows(&self.segment_client, version, reads, &records).await?;
+            for (index, mut attributes) in std::mem::take(&mut batch.attributes).into_iter().enumerate() {
+                if let Some(names) = &request.attribute_names {
+                    attributes.retain(|name| names.iter().any(|other| other == name));
                 }
-            });
-            rows.collect()
-        } else {
-            matches
-                .into_iter()
-                .map(|found| FoundRow { id: found.id, vector: None, attributes: None })
-                .collect()
-        };
+                let row = &mut found_rows[record_indexes[index]];
+                row.vector = request.include_vector.then(|| batch.get_vector(index).to_vec());
+                row.attributes = request.include_attributes.then_some(attributes);
+            }
+        }
         let statistics = collect_statistics(version, reads, needs_records.into(), 0);
-        Ok((LookupOutcome { version: version.head.version, rows, statistics }, continuation))
+        Ok((LookupOutcome { version: version.head.version, rows: found_rows, statistics }, continuation))
     }
 
     /// Returns the rows of a `request` that has sort keys or a group limit, each with those values.

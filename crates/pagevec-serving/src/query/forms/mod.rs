@@ -1,5 +1,6 @@
 //! One module for each form of [`ReadRequest`]. A form reads exactly one version, and may be dropped and repeated.
 
+mod column_values;
 mod counts;
 mod group_search;
 mod groups;
