@@ -109,3 +109,6 @@ The unfiltered search is unchanged, so differences up to 20% are noise. Recall a
 
 I had guessed that resolving the list in each dictionary dominated the last row. That was 12% of the owners' time, and probing the set 27%.
 At 0.1%, over a third of the time goes to loading about 21 cache lines per match, which only row-major codes would reduce.
+
+A later repetition gave 0.31 to 0.54 for the three filters of 0.01% and less, and 0.63 to 1.09 for those of 0.1% and more, while the unchanged unfiltered search had 0.64 to 0.87.
+So only the former gain, and probably that of the list, exceed the noise.
