@@ -47,13 +47,14 @@ because caches and garbage collection identify a head by that number; they list 
 
 ## Replicated buckets
 
-With a mean replication delay of 2 s per object, `recover-head --accept-data-loss` recovered 0 of 10 replicas of a namespace with 350 rows/s, because it tried only the newest head.
+Each figure is from one run. With a mean replication delay of 2 s per object, `recover-head --accept-data-loss` recovered 0 of 10 replicas of a namespace with 350 rows/s, because it tried only the newest head.
 
 | Change | Replicas recovered |
 |---|---|
 | Each publication also stores the head that it replaces | 1 of 10 |
 | Each candidate's log also ends before its first missing object | 8 of 10 |
+| That object has the publication's own head too | 10 of 10 |
 
-The wrong guess was that publications are frequent. In those 25 s there was none after the import, so the only candidate was the head before it. The stored heads are still needed once a run, which is large,
+The wrong guess was that publications are frequent. In those 25 s there were few after the import, so the fallback was mostly the head before it, without rows. The stored heads are still needed once a run, which is large,
 arrives after the manifest that names it. They take 17 keys that are overwritten at exponentially growing intervals, so garbage collection does not know them. Keeping earlier index pointers in the
 head would add to every swap, and pair an old index with a newer schema.

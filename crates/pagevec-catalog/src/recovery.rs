@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use crate::complete_version::StoredObjects;
 use crate::creation_markers::{raise_marker_version, read_marker_version};
 use crate::head_copy::read_replaceable;
-use crate::head_history::list_history_keys;
+use crate::head_history::read_head_history;
 use crate::head_store::decode_head_content;
 use crate::upgrade::{COPY_ARTIFACT_NONCE, UpgradeImports};
 use crate::{
@@ -204,9 +204,7 @@ where
     let objects = StoredObjects::list_objects(store, namespace, &list_import_parts, count_run_parts).await?;
     if let Some(key) = objects.find_missing_key(&source).await? {
         let mut candidates = vec![current.content.clone(), copy.content.clone()];
-        for key in list_history_keys(namespace) {
-            candidates.push(HeadObject::read_key(store, namespace, key).await?.content);
-        }
+        candidates.extend(read_head_history(store, namespace).await?);
         if let Some((complete, complete_receipts)) =
             objects.find_complete_version(&source, candidates).await?
         {

@@ -416,7 +416,7 @@ impl Committer {
             let [new_keys, stale_keys] =
                 [&stored, base].map(|head| Vec::from_iter(head.get_tombstone_key(&namespace.name)));
             spawn_tombstone_update(&self.cluster, &self.store, new_keys, stale_keys);
-            if let Some(update) = update_head_history(&self.store, &namespace.name, base, &stored.head) {
+            if let Some(update) = update_head_history(&self.store, &namespace.name, base, &stored) {
                 self.cluster.spawn(async move {
                     if let Err(error) = update.await {
                         tracing::warn!(%error, "cannot update the history of a head");

@@ -125,6 +125,35 @@ fn recovery_offers_the_newest_version_of_which_a_replica_has_every_object() {
 }
 
 #[test]
+fn recovery_finds_the_previous_publication_if_the_replica_has_no_object_of_the_last_one() {
+    run_scenario(Topology::default(), async |simulation| {
+        let is_deletion = |_, access, _: &str| access == Access::Delete;
+        let failing_requests = Some((is_deletion as _, Duration::from_millis(30)));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        let job_id = simulation.begin_import(0, NAME, SHAPE).await.unwrap();
+        let rows = simulation.generate_upserts(SHAPE, 0..100).upserts;
+        simulation.put_import_part(0, NAME, (job_id, 0), SHAPE, &rows).await.unwrap();
+        simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+        simulation.wait_until("the import is published", || simulation.get_head(NAME).index.is_some()).await;
+        let import_version = simulation.get_head(NAME).find_import_version(job_id).unwrap();
+        sleep(Duration::from_secs(3)).await;
+        let slot_keys = (0..17).map(|slot| format!("head-history/{NAME}!{slot}"));
+        let slots = Vec::from_iter(slot_keys.map(|key| (simulation.get_object(&key), key)));
+        upsert_rows(&simulation, 0, 100..103).await;
+        simulation.wait_until("the log is flushed", || simulation.get_head(NAME).log.is_empty()).await;
+        sleep(Duration::from_secs(1)).await;
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        simulation.disable_model();
+        for (bytes, key) in slots {
+            simulation.replace_object(&key, bytes);
+        }
+        let manifest_id = simulation.get_head(NAME).get_manifest_id().unwrap();
+        simulation.replace_object(&format_part_key(NAME, manifest_id, 0), None);
+        assert_eq!(simulation.recover_head(NAME, true).await.unwrap().source_version, import_version);
+    });
+}
+
+#[test]
 fn recovery_keeps_the_writes_before_a_missing_log_object_and_forgets_the_keys_of_the_others() {
     run_scenario(Topology::default(), async |simulation| {
         index_rows(&simulation, 0, 0..20).await;
