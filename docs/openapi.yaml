@@ -722,6 +722,33 @@ paths:
           description: The nodes that have answered within 5 s
           content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/promote:
+    post:
+      operationId: promoteFleet
+      summary: Make the fleet of this node the active one, and fence up to 256 namespaces; needs a key without prefixes. It can be repeated
+      x-access: admin
+      x-actions: [admin]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                cursor: {type: [string, "null"], description: The previous next_cursor. With it the request only fences}
+      responses:
+        "200":
+          description: The fleet is active
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [fenced_count, failed_namespaces]
+                properties:
+                  fenced_count: {type: integer, description: Includes deleted namespaces}
+                  failed_namespaces: {type: array, items: {$ref: "#/components/schemas/ListedNamespace"}}
+                  next_cursor: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /healthz:
     get:
       operationId: checkHealth
@@ -827,7 +854,7 @@ components:
                   invalid_input, malformed_json, wrong_json_type, unsupported, unauthorized, forbidden,
                   namespace_not_found, job_not_found, snapshot_not_found, conflict, route_not_found, method_not_allowed, request_timeout,
                   repeated_import, part_mismatch, body_too_large, overloaded, write_backlog, store_throttled, store_unavailable, node_unreachable,
-                  deadline_exceeded, version_retired, head_lost, unsupported_format, not_ready, audit_unavailable,
+                  deadline_exceeded, version_retired, head_lost, unsupported_format, standby, not_ready, audit_unavailable,
                   outcome_unknown, corrupt_data, internal,
                 ]
 
@@ -1301,4 +1328,6 @@ components:
                   is_purge_pending: {type: boolean}
                   is_purge_blocked: {type: boolean}
         failed_namespaces: {type: array, items: {$ref: "#/components/schemas/ListedNamespace"}}
+        fleet: {type: [string, "null"], description: The NAME of --standby. The first fleet of a bucket has none}
+        is_standby: {type: boolean, description: Whether the fleet only reads}
         next_cursor: {type: string}

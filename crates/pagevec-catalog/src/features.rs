@@ -25,11 +25,15 @@ pub const PARTITION_KEY_FEATURE: &str = "partition_key";
 /// The reader feature of a namespace that has had a [`RestoreProgress`](crate::RestoreProgress).
 pub const RESTORES_FEATURE: &str = "restores";
 
+/// The writer feature of a namespace whose head has had a [`promotion_number`](crate::Head::promotion_number).
+pub const PROMOTIONS_FEATURE: &str = "promotions";
+
 /// The names of the features that this build implements. A name is never reused for another meaning.
 const SUPPORTED_FEATURES: &[&str] = &[
     LOG_UPLOADS_FEATURE,
     OVERLAYS_FEATURE,
     PARTITION_KEY_FEATURE,
+    PROMOTIONS_FEATURE,
     RECORD_MIRROR_FEATURE,
     RESTORES_FEATURE,
     TEXT_INDEXES_FEATURE,

@@ -26,6 +26,9 @@ pub struct Head<S, I> {
     /// Whether the swap of the copy commits the next version. See `upgrade/commit_order.rs`.
     #[serde(default)]
     pub commits_in_copy: bool,
+    /// The promotion of the fleet that has stored this version, or 0 for the first fleet of the bucket.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub promotion_number: u64,
     /// Random. Tells apart the heads that were proposed for one version. 0 is unknown.
     #[serde(default)]
     pub swap_id: u64,
@@ -241,6 +244,7 @@ impl<S, I> Default for Head<S, I> {
             version: 0,
             features: Features::default(),
             commits_in_copy: false,
+            promotion_number: 0,
             swap_id: 0,
             base_swap_id: 0,
             recovered_version: None,
@@ -272,6 +276,14 @@ impl<S, I> Default for Head<S, I> {
 }
 
 impl<S, I> Head<S, I> {
+    /// Sets [`Self::promotion_number`] and its feature.
+    pub fn set_promotion_number(&mut self, promotion_number: u64) {
+        self.promotion_number = promotion_number;
+        if promotion_number > 0 {
+            self.features.writer.insert(crate::features::PROMOTIONS_FEATURE.to_owned());
+        }
+    }
+
     /// Returns the live job with `job_id`.
     pub fn find_job(&self, job_id: u64) -> Option<&Job<I>> {
         self.jobs.iter().find(|job| job.id == job_id)
@@ -362,6 +374,10 @@ impl<S, I> Head<S, I> {
             self.settle_import_receipts();
         }
     }
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 fn append_to_history<T>(history: &mut VecDeque<T>, entry: T, max_length: usize) {

@@ -116,8 +116,25 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + UpgradeImports> StoredHead<
 
 /// Lists the names that have a head, deleted namespaces included, in ascending order.
 pub async fn list_namespace_names(store: &Store) -> Result<Vec<String>, StoreError> {
-    let entries = store.list(HEAD_DIRECTORY, None, None, Priority::Background).await?;
-    Ok(entries.iter().filter_map(|entry| parse_head_key(&entry.key)).map(str::to_owned).collect())
+    list_namespace_names_after(store, None, usize::MAX).await
+}
+
+/// Like [`list_namespace_names`], for the first `limit` names that follow `cursor`.
+pub async fn list_namespace_names_after(
+    store: &Store,
+    cursor: Option<&str>,
+    limit: usize,
+) -> Result<Vec<String>, StoreError> {
+    let start_after = cursor.map(format_head_key);
+    let pages = store.list_pages(HEAD_DIRECTORY.into(), start_after, None, Priority::Background);
+    let (mut pages, mut names) = (pin!(pages), Vec::new());
+    while names.len() < limit
+        && let Some(page) = pages.try_next().await?
+    {
+        names.extend(page.iter().filter_map(|entry| parse_head_key(&entry.key)).map(str::to_owned));
+    }
+    names.truncate(limit);
+    Ok(names)
 }
 
 /// Like [`list_namespace_names`], and with a hash of the ETags of each head and its copy. A name has none if either is

@@ -53,7 +53,8 @@ pub use head::{Head, IndexPointer, Job, JobKind, Publication, PublicationKind, R
 pub use head_copy::{HeadCopy, HeadPair};
 pub use head_history::update_head_history;
 pub use head_store::{
-    HeadContent, StoredHead, list_head_fingerprints, list_namespace_names, list_recent_namespace_names,
+    HeadContent, StoredHead, list_head_fingerprints, list_namespace_names, list_namespace_names_after,
+    list_recent_namespace_names,
 };
 pub use idempotency::{IdempotencyArchive, IdempotencyRecord, InlineRecords, WriteIdentity};
 pub use import_receipts::{ImportReceipt, ImportReceipts, ReceiptArchive, RepeatableImport};

@@ -5,7 +5,7 @@
 
 use pagevec_error::{Error, ErrorCode};
 use pagevec_storage::{
-    Environment, Priority, Store, StoreError, SwapOutcome, retry_on_corruption, seal, unseal,
+    Environment, ObjectVersion, Priority, Store, StoreError, SwapOutcome, retry_on_corruption, seal, unseal,
 };
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
@@ -28,8 +28,17 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    pub async fn load(store: &Store, environment: &Environment) -> Result<Self, Error> {
-        let secret = load_secret(store, environment).await?;
+    /// With `is_standby`, it leaves the stored secret as it is.
+    pub async fn load(store: &Store, environment: &Environment, is_standby: bool) -> Result<Self, Error> {
+        let secret = match is_standby {
+            true => read_secret(store).await?.map(|stored| stored.secret).ok_or_else(|| {
+                let message = format!(
+                    "the store has no {SECRET_KEY}, so it has no fleet to replace: start without --standby"
+                );
+                Error::new(ErrorCode::InvalidInput, message)
+            })?,
+            false => store_secret(store, environment).await?,
+        };
         Self::issue(&secret, &generate_seed(environment)).map_err(|error| {
             Error::new(ErrorCode::Internal, format!("cannot issue the node certificate: {error}"))
         })
@@ -55,23 +64,38 @@ pub fn compute_node_id(certificate: &CertificateDer<'_>) -> NodeId {
     NodeId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
 }
 
-/// Reads the cluster secret, or creates it if this is the first node. A secret in stored format 1 is rewritten
-/// in the current format, so that a node that reads only format 1 no longer starts on this bucket.
-async fn load_secret(store: &Store, environment: &Environment) -> Result<Seed, Error> {
-    let read_secret = || async {
-        let object = store.get(SECRET_KEY, Priority::Background).await?;
-        let secret = object.as_ref().map(|(bytes, _)| unseal::<Seed>(SECRET_KEY, bytes)).transpose()?;
-        Ok((secret, object.unzip()))
-    };
+struct StoredSecret {
+    secret: Seed,
+    has_current_format: bool,
+    object_version: ObjectVersion,
+}
+
+async fn read_secret(store: &Store) -> Result<Option<StoredSecret>, StoreError> {
+    retry_on_corruption(StoreError::is_corrupt, || async {
+        let Some((bytes, object_version)) = store.get(SECRET_KEY, Priority::Background).await? else {
+            return Ok(None);
+        };
+        let secret = unseal(SECRET_KEY, &bytes)?;
+        Ok(Some(StoredSecret {
+            secret,
+            has_current_format: bytes == seal(SECRET_KEY, &secret),
+            object_version,
+        }))
+    })
+    .await
+}
+
+/// Returns the cluster secret, which it creates for the first node. A secret in an earlier format is rewritten in
+/// the current one, so that nodes of earlier formats no longer start on this bucket.
+pub async fn store_secret(store: &Store, environment: &Environment) -> Result<Seed, Error> {
     let mut failure = String::new();
     for _ in 0..SECRET_ATTEMPT_COUNT {
-        let (secret, (stored_bytes, version)) =
-            retry_on_corruption(StoreError::is_corrupt, read_secret).await?;
-        let secret = secret.unwrap_or_else(|| generate_seed(environment));
+        let (secret, version) = match read_secret(store).await? {
+            Some(stored) if stored.has_current_format => return Ok(stored.secret),
+            Some(stored) => (stored.secret, Some(stored.object_version)),
+            None => (generate_seed(environment), None),
+        };
         let bytes = seal(SECRET_KEY, &secret);
-        if stored_bytes.as_ref() == Some(&bytes) {
-            return Ok(secret);
-        }
         // After a conflict or an unknown outcome, the next read returns the secret that was stored.
         failure = match store.swap(SECRET_KEY, bytes, version.as_ref()).await {
             SwapOutcome::Applied(_) => return Ok(secret),

@@ -5,6 +5,7 @@
 //! outage expire nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
@@ -15,28 +16,29 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::member::{Member, MemberState, NodeId};
 use crate::partitions::{Report, choose_excluded_nodes, shorten_id};
 
-pub const HEARTBEAT_DIRECTORY: &str = "nodes";
 const FORMAT_VERSION: u8 = 2;
 /// The number of successive listings without a new heartbeat after which a node expires.
 pub const EXPIRY_LISTING_COUNT: u32 = 4;
 
 /// The key holds the whole record, with a format version and a checksum, so that one LIST describes
 /// every node.
-fn format_heartbeat_key(member: &Member, key_number: u64) -> String {
+fn format_heartbeat_key(directory: &str, member: &Member, key_number: u64) -> String {
     let record = (FORMAT_VERSION, member, key_number);
-    format_record_key(&postcard::to_allocvec(&record).expect("a member is serializable"))
+    format_record_key(directory, &postcard::to_allocvec(&record).expect("a member is serializable"))
 }
 
-pub fn format_record_key(record: &[u8]) -> String {
-    format!("{HEARTBEAT_DIRECTORY}/{:08x}.{}", xxh3_64(record) as u32, BASE64_URL_SAFE_NO_PAD.encode(record))
+pub fn format_record_key(directory: &str, record: &[u8]) -> String {
+    format!("{directory}/{:08x}.{}", xxh3_64(record) as u32, BASE64_URL_SAFE_NO_PAD.encode(record))
 }
 
 /// Ignores the bytes after the known fields, so that a later release can append fields.
 fn parse_heartbeat_key(key: &str) -> Option<(Member, u64)> {
+    let (directory, _) = key.split_once('/')?;
     let record = BASE64_URL_SAFE_NO_PAD.decode(key.rsplit_once('.')?.1).ok()?;
     let ((format_version, member), suffix) = postcard::take_from_bytes::<(u8, Member)>(&record).ok()?;
     let key_number = postcard::from_bytes(suffix).unwrap_or(0);
-    (format_version == FORMAT_VERSION && format_record_key(&record) == key).then_some((member, key_number))
+    (format_version == FORMAT_VERSION && format_record_key(directory, &record) == key)
+        .then_some((member, key_number))
 }
 
 struct Entry {
@@ -69,6 +71,7 @@ impl Entry {
 }
 
 pub struct Directory {
+    heartbeat_directory: Arc<str>,
     pub local: Member,
     /// Part of the heartbeat's key. A node raises it to store a key that no copy of the bucket has yet.
     pub local_key_number: u64,
@@ -83,8 +86,9 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn new(local: Member) -> Self {
+    pub fn new(heartbeat_directory: Arc<str>, local: Member) -> Self {
         Self {
+            heartbeat_directory,
             local,
             local_key_number: 0,
             peers: BTreeMap::new(),
@@ -129,7 +133,7 @@ impl Directory {
     }
 
     pub fn format_local_key(&self) -> String {
-        format_heartbeat_key(&self.local, self.local_key_number)
+        format_heartbeat_key(&self.heartbeat_directory, &self.local, self.local_key_number)
     }
 
     pub fn has_heartbeat(&self, id: NodeId, min_key_number: u64) -> bool {

@@ -3,6 +3,7 @@
 mod credentials;
 mod directory;
 mod encoding;
+mod fleet;
 mod frames;
 mod handshake;
 mod member;
@@ -38,6 +39,7 @@ use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::credentials::{Credentials, compute_node_id};
+use self::fleet::{Fleet, format_heartbeat_directory};
 #[cfg(feature = "test-support")]
 pub use self::frames::MessageReceiver;
 use self::handshake::Connector;
@@ -67,6 +69,8 @@ pub struct ClusterConfig {
     pub http_address: String,
     /// See [`Member::zone`].
     pub zone: Option<String>,
+    /// The name of the fleet to join, which is a standby until it is promoted. `None` joins the active fleet.
+    pub standby_name: Option<String>,
     /// The time between two heartbeats. A silent node expires after about four intervals.
     pub heartbeat_interval: Duration,
     /// A connection uses the highest version that is in the ranges of both nodes.
@@ -80,6 +84,7 @@ impl ClusterConfig {
             memory_bytes,
             http_address,
             zone: None,
+            standby_name: None,
             heartbeat_interval: Duration::from_secs(5),
             protocol_versions: PROTOCOL_VERSIONS,
         }
@@ -92,6 +97,7 @@ impl ClusterConfig {
 /// [`leave`](Self::leave), [`stop`](Self::stop). Skipping `leave` looks like a crash to the peers.
 pub struct Cluster {
     local_id: NodeId,
+    fleet: Fleet,
     /// The hash of the certificate authority, which every node derives from the bucket's secret.
     authority_hash: blake3::Hash,
     heartbeat_interval: Duration,
@@ -123,8 +129,12 @@ impl Cluster {
         transport: Arc<dyn Transport>,
     ) -> Result<Arc<Self>, Error> {
         let rpc_address = transport.get_address();
+        let select_fleet = || Fleet::select_fleet(&store, config.standby_name.clone());
+        let fleet = store.retry_while_congested(Error::is_transient, select_fleet).await?;
         let credentials = store
-            .retry_while_congested(Error::is_transient, || Credentials::load(&store, &environment))
+            .retry_while_congested(Error::is_transient, || {
+                Credentials::load(&store, &environment, fleet.is_standby())
+            })
             .await?;
         let authority_hash = blake3::hash(&credentials.authority);
         let local = Member {
@@ -140,9 +150,12 @@ impl Cluster {
         };
         let tls = TlsEndpoint::new(credentials, config.protocol_versions)
             .map_err(|error| Error::new(ErrorCode::Internal, format!("cannot configure TLS: {error}")))?;
-        let (local_id, view) = (local.id, Arc::new(MembershipView::new(store.clone(), local)));
+        let local_id = local.id;
+        let heartbeat_directory = format_heartbeat_directory(fleet.name.as_deref());
+        let view = Arc::new(MembershipView::new(store.clone(), heartbeat_directory, local));
         let cluster = Arc::new(Self {
             local_id,
+            fleet,
             authority_hash,
             heartbeat_interval: config.heartbeat_interval,
             connector: Arc::new(Connector::new(view.clone(), transport, tls)),

@@ -40,6 +40,7 @@ impl Cluster {
         self.register_store_access_handlers();
         self.register_store_latency_handlers();
         self.register_link_probe_handler();
+        self.watch_promotions();
         // Each node writes before it lists, so of two nodes that start together at least one sees the
         // other and announces itself.
         self.store.retry_while_congested(Error::is_transient, || self.view.write_heartbeat()).await?;

@@ -7,11 +7,11 @@ use pagevec_storage::{Priority, Store, seal};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use crate::directory::{Directory, HEARTBEAT_DIRECTORY};
+use crate::directory::Directory;
 use crate::member::{Member, MemberState, NodeId};
 use crate::rescan::RescanSignal;
 
-/// What the local node has stored under [`HEARTBEAT_DIRECTORY`].
+/// What the local node has stored in the directory of the heartbeats.
 #[derive(Default)]
 struct HeartbeatWriter {
     /// Every key that a PUT was sent to and that is not known to be deleted.
@@ -24,6 +24,7 @@ struct HeartbeatWriter {
 
 pub struct MembershipView {
     store: Store,
+    pub heartbeat_directory: Arc<str>,
     pub directory: Mutex<Directory>,
     members: RwLock<Arc<Vec<Member>>>,
     members_changed: Notify,
@@ -34,10 +35,12 @@ pub struct MembershipView {
 }
 
 impl MembershipView {
-    pub fn new(store: Store, local: Member) -> Self {
+    pub fn new(store: Store, heartbeat_directory: String, local: Member) -> Self {
+        let heartbeat_directory = Arc::<str>::from(heartbeat_directory);
         Self {
             store,
-            directory: Mutex::new(Directory::new(local)),
+            directory: Mutex::new(Directory::new(heartbeat_directory.clone(), local)),
+            heartbeat_directory,
             members: RwLock::default(),
             members_changed: Notify::new(),
             rescan_signal: RescanSignal::default(),
@@ -133,7 +136,7 @@ impl MembershipView {
     }
 
     pub async fn list_heartbeats(&self, is_periodic: bool) -> Result<(), Error> {
-        let objects = self.store.list(HEARTBEAT_DIRECTORY, None, None, Priority::Head).await?;
+        let objects = self.store.list(&self.heartbeat_directory, None, None, Priority::Head).await?;
         self.rescan_signal.record_listing(&objects);
         self.update_directory(|directory| directory.record_listing(objects, is_periodic));
         Ok(())

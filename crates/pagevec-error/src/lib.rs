@@ -60,6 +60,8 @@ pub enum ErrorCode {
     RepeatedImport,
     /// The stored parts of the import are not those of the request.
     PartMismatch,
+    /// The fleet of the node only reads. The request had no effect, and can succeed after a promotion.
+    Standby,
 }
 
 impl Error {

@@ -6,6 +6,7 @@ mod config;
 mod health;
 mod node;
 mod process_usage;
+mod promotion;
 
 pub use config::NodeConfig;
 pub use health::{NamespaceHealth, NodeHealth};
@@ -32,3 +33,4 @@ pub use pagevec_serving::{
     Continuation, Cursor, MAX_CURSOR_ENTRY_COUNT, MAX_CURSOR_GROUP_BYTES, OrderPosition,
 };
 pub use process_usage::ProcessUsage;
+pub use promotion::PromotionPage;

@@ -27,7 +27,8 @@ pub struct Node {
     pub(crate) environment: Environment,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) serving: Serving,
-    indexer: Indexer,
+    pub(crate) indexer: Indexer,
+    pub(crate) store: Store,
 }
 
 impl Node {
@@ -43,6 +44,7 @@ impl Node {
             config.limits.deletion_retention.min(config.indexer.get_max_deletion_retention());
         let cluster =
             Cluster::start(config.cluster.clone(), store.clone(), environment.clone(), transport).await?;
+        let store = cluster.restrict_writes(&store);
         let serving = Serving::new(
             cluster.clone(),
             store.clone(),
@@ -50,11 +52,12 @@ impl Node {
             config.limits.clone(),
             config.segments.clone(),
         );
-        let indexer = Indexer::new(&cluster, store, &serving, config.limits.clone(), config.indexer.clone());
-        let node = Arc::new(Self { config, environment, cluster, serving, indexer });
+        let indexer =
+            Indexer::new(&cluster, store.clone(), &serving, config.limits.clone(), config.indexer.clone());
+        let node = Arc::new(Self { config, environment, cluster, serving, indexer, store });
         node.register_health_handler();
         node.serving.handover.join().await.inspect_err(|_| node.stop())?;
-        node.indexer.start_maintenance();
+        node.start_fleet_tasks();
         Ok(node)
     }
 

@@ -76,7 +76,7 @@ impl WarmListWriter {
         let is_elected =
             self.cluster.elect("", Role::Query).is_some_and(|member| self.cluster.is_local(&member));
         let mut stored_names = self.stored_names.lock().await;
-        if !is_elected || names.is_empty() || names == *stored_names {
+        if !is_elected || self.cluster.is_standby() || names.is_empty() || names == *stored_names {
             return;
         }
         match self.store.put(WARM_LIST_KEY, seal(WARM_LIST_KEY, &names), Priority::Warming).await {

@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Simulation;
 use crate::object_store::BucketClient;
+use crate::promotions::STANDBY_NAME;
 use crate::topology::{MEMORY_BYTES, Process};
 
 /// Longer than a pause plus any deadline of a request.
@@ -55,6 +56,8 @@ impl Simulation {
         config.segments = topology.segments.clone();
         config.segments.memory_bytes = topology.page_cache_bytes;
         config.segments.replica_count = topology.replica_count;
+        config.cluster.standby_name =
+            topology.list_standby_nodes().contains(&index).then(|| STANDBY_NAME.into());
         configure(&mut config);
         let node = loop {
             let client = Arc::new(BucketClient { bucket: self.bucket.clone(), node: index });

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use clap::Parser;
-use pagevec_simulation::{LabelMode, run_seed_with_labels};
+use pagevec_simulation::{LabelMode, run_seed_with_labels, run_seed_with_promotions};
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -31,6 +31,9 @@ struct Arguments {
     /// Give the rows indexed text, and filter by it
     #[arg(long)]
     text_filters: bool,
+    /// Add a standby fleet, and promote either fleet at random times
+    #[arg(long, conflicts_with = "text_filters")]
+    promotions: bool,
 }
 
 fn write_virtual_time(writer: &mut Writer<'_>) -> std::fmt::Result {
@@ -52,7 +55,10 @@ fn main() -> ExitCode {
         (std::time::Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
     let totals = Mutex::new(BTreeMap::<String, u64>::new());
     let label_mode = if arguments.text_filters { LabelMode::Indexed } else { LabelMode::Absent };
-    let run_seed = |seed| run_seed_with_labels(seed, label_mode);
+    let run_seed = |seed| match arguments.promotions {
+        true => run_seed_with_promotions(seed),
+        false => run_seed_with_labels(seed, label_mode),
+    };
     let run_seeds = || {
         let indexes = std::iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed));
         for seed in indexes.take_while(|index| *index < arguments.count).map(|index| arguments.seed + index) {

@@ -263,6 +263,11 @@ impl Model {
             "the versions of {name} are not consecutive"
         );
         check_restore_progress(name, &namespace.head, &head);
+        assert!(
+            head.promotion_number >= namespace.head.promotion_number
+                || !objects.contains_key("cluster/promotion"),
+            "a fenced fleet has committed version {version} of {name}"
+        );
         let restored_version = namespace.retention.observe_snapshots(name, &namespace.head, &head);
         if let Some(event) = namespace.check_import_commit(name, &head, restored_version) {
             self.count_event(event);

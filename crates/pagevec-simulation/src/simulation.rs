@@ -53,7 +53,7 @@ impl Simulation {
             delayed_attempts: Mutex::default(),
             next_serial: AtomicU64::new(0),
         });
-        (0..simulation.topology.roles.len()).for_each(|index| simulation.restart_node(index));
+        (0..simulation.topology.list_standby_nodes().start).for_each(|index| simulation.restart_node(index));
         simulation.wait_until_ready().await;
         simulation
     }
@@ -144,6 +144,11 @@ impl Simulation {
         let objects =
             content.objects.iter().filter(|(key, _)| parse_part_key(key).is_some_and(|part| part.0 == name));
         objects.map(|(key, bytes)| (key.clone(), bytes.len())).collect()
+    }
+
+    /// Returns the keys that start with `prefix`.
+    pub fn list_keys(&self, prefix: &str) -> Vec<String> {
+        self.bucket.content.lock().objects.keys().filter(|key| key.starts_with(prefix)).cloned().collect()
     }
 
     /// Returns whether any object of the bucket contains `needle`.

@@ -14,6 +14,8 @@ pub const MEMORY_BYTES: u64 = 64 << 20;
 pub struct Topology {
     /// The role of each node.
     pub roles: Vec<Role>,
+    /// See [`Self::add_standby_fleet`].
+    pub first_standby_index: Option<usize>,
     /// Settings of the indexers.
     pub indexer: IndexerConfig,
     /// Bounds on requests.
@@ -37,6 +39,7 @@ impl Default for Topology {
     fn default() -> Self {
         Self {
             roles: vec![Role::Query, Role::Query, Role::Query, Role::Indexer, Role::Indexer],
+            first_standby_index: None,
             indexer: IndexerConfig {
                 max_run_row_count: 48,
                 region_sample_row_count: 12,

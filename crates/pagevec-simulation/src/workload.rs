@@ -26,7 +26,7 @@ const CLIENT_COUNT: usize = 4;
 const RETENTION_CLIENT_COUNT: usize = 2;
 const COPYING_CLIENT_COUNT: usize = 2;
 /// Covers requests in flight, the expiry of a lost node, and the indexers' delayed search for late swaps.
-const DRAIN_DURATION: Duration = Duration::from_secs(70);
+pub(crate) const DRAIN_DURATION: Duration = Duration::from_secs(70);
 const MAX_IMPORT_WAIT: Duration = Duration::from_secs(8);
 /// The share of the seeds that have clients with equal bodies, and of those that have copying clients.
 const OPTIONAL_CLIENT_PROBABILITY: f64 = 0.45;
@@ -61,6 +61,15 @@ pub fn run_seed(seed: u64) -> Result<Report, String> {
 
 /// Like [`run_seed`]. With [`LabelMode::Indexed`], all filters are text filters.
 pub fn run_seed_with_labels(seed: u64, label_mode: LabelMode) -> Result<Report, String> {
+    run_workload(seed, label_mode, false)
+}
+
+/// Like [`run_seed`], with two fleets. The clients and the faults reach both, and either is promoted at random times.
+pub fn run_seed_with_promotions(seed: u64) -> Result<Report, String> {
+    run_workload(seed, LabelMode::Absent, true)
+}
+
+fn run_workload(seed: u64, label_mode: LabelMode, has_standby: bool) -> Result<Report, String> {
     let create_topology = |random: &_| {
         let mut topology = draw_topology(random);
         topology.indexer.purge_relisting_delay = PURGE_RELISTING_DELAY;
@@ -70,10 +79,13 @@ pub fn run_seed_with_labels(seed: u64, label_mode: LabelMode) -> Result<Report, 
             topology.indexer.erasure_deadline = SHORT_ERASURE_DEADLINE;
             topology.indexer.max_listing_delay = SHORT_ERASURE_DEADLINE;
         }
-        topology
+        if has_standby { topology.add_standby_fleet() } else { topology }
     };
     run_in_virtual_time(seed, create_topology, async |simulation| {
         set_label_mode(label_mode);
+        if has_standby {
+            simulation.start_standby_fleet().await;
+        }
         let random = &simulation.random;
         let end = Instant::now() + random.draw_duration(4000..=40_000);
         let max_id = random.choose(&[8, 60, 150]);
@@ -82,7 +94,9 @@ pub fn run_seed_with_labels(seed: u64, label_mode: LabelMode) -> Result<Report, 
         for _ in 0..random.draw_integer(0..=3) {
             tasks.spawn(simulation.clone().inject_faults(end));
         }
-        if random.draw_bool(0.3) {
+        if has_standby {
+            tasks.spawn(simulation.clone().promote_fleets_until(NAMES[0], end));
+        } else if random.draw_bool(0.3) {
             tasks.spawn(simulation.clone().lose_node_near(end));
         }
         if seed.is_multiple_of(PARTITIONED_SEED_PERIOD) {
@@ -131,6 +145,9 @@ pub fn run_seed_with_labels(seed: u64, label_mode: LabelMode) -> Result<Report, 
         let delayed_attempts = std::mem::take(&mut *simulation.delayed_attempts.lock());
         delayed_attempts.join_all().await;
         simulation.set_store_faults(StoreFaults::default());
+        if has_standby {
+            simulation.complete_upgrade().await;
+        }
         simulation.check_recovery().await;
     })
 }

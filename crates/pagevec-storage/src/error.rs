@@ -23,6 +23,12 @@ pub enum StoreError {
     /// The object is intact, but uses a format version or a feature of a later release.
     #[error("{message}")]
     UnsupportedFormat { message: String },
+    /// The request was not sent, because the [`crate::WriteGate`] is closed.
+    #[error(
+        "this node belongs to a standby fleet, which only reads: send the request to the active fleet, or repeat it \
+         after `pagevec promote`"
+    )]
+    Standby,
 }
 
 impl StoreError {
@@ -50,6 +56,7 @@ impl From<StoreError> for Error {
             StoreError::Unavailable { .. } | StoreError::Configuration { .. } => ErrorCode::StoreUnavailable,
             StoreError::Corrupt { .. } => ErrorCode::CorruptData,
             StoreError::UnsupportedFormat { .. } => ErrorCode::UnsupportedFormat,
+            StoreError::Standby => ErrorCode::Standby,
         };
         Self::new(code, error.to_string())
     }

@@ -32,6 +32,7 @@ mod transport;
 mod versioning;
 mod wake_filter;
 mod warming_window;
+mod write_gate;
 
 pub use backend::{ObjectEntry, ObjectVersion};
 pub use config::{Credentials, StoreConfig};
@@ -57,3 +58,4 @@ pub use swap::{SwapError, SwapOutcome};
 pub use versioning::VERSIONING_MESSAGE;
 pub use wake_filter::WakeFilter;
 pub use warming_window::WindowSuspension;
+pub use write_gate::WriteGate;

@@ -21,6 +21,7 @@ use crate::versioning::VERSIONING_MESSAGE;
 use crate::warming_window::{WarmingWindow, WindowSuspension};
 use crate::{
     Environment, ObjectEntry, ObjectVersion, Priority, RecordMirror, StoreConfig, StoreError, SwapOutcome,
+    WriteGate,
 };
 
 const PARALLEL_CHUNK_COUNT: usize = 8;
@@ -66,7 +67,10 @@ impl Default for RequestSizes {
 
 /// A bucket prefix behind a request scheduler. Clones share the scheduler. Keys are relative to the prefix.
 #[derive(Clone)]
-pub struct Store(Arc<StoreState>);
+pub struct Store {
+    state: Arc<StoreState>,
+    write_gate: WriteGate,
+}
 
 struct StoreState {
     backend: Backend,
@@ -87,7 +91,7 @@ impl Store {
         store.retry_while_congested(StoreError::is_transient, || store.verify_conditional_writes()).await?;
         let removes_trailing_dots =
             store.retry_while_congested(StoreError::is_transient, || store.verify_listings()).await?;
-        store.0.removes_trailing_dots.store(removes_trailing_dots, Ordering::Relaxed);
+        store.state.removes_trailing_dots.store(removes_trailing_dots, Ordering::Relaxed);
         if store.retry_while_congested(StoreError::is_transient, || store.probe_versioning()).await? {
             tracing::warn!(store = config.url, "{VERSIONING_MESSAGE}");
         }
@@ -102,17 +106,17 @@ impl Store {
         run_step: impl Fn() -> F,
     ) -> Result<T, E> {
         loop {
-            let initial_count = self.0.scheduler.count_congested_attempts();
+            let initial_count = self.state.scheduler.count_congested_attempts();
             match run_step().await {
                 Err(error)
                     if is_transient(&error)
-                        && self.0.scheduler.count_congested_attempts() > initial_count =>
+                        && self.state.scheduler.count_congested_attempts() > initial_count =>
                 {
                     tracing::warn!(%error, "store requests time out or are throttled; retrying the startup");
                 }
                 result => return result,
             }
-            tokio::time::sleep(self.0.environment.add_jitter(STARTUP_RETRY_DELAY)).await;
+            tokio::time::sleep(self.state.environment.add_jitter(STARTUP_RETRY_DELAY)).await;
         }
     }
 
@@ -156,7 +160,7 @@ impl Store {
     ) -> Self {
         let scheduler = Scheduler::new(environment.clone(), telemetry);
         let range_cache = RangeCache::new(block_cache_bytes);
-        Self(Arc::new(StoreState {
+        let state = Arc::new(StoreState {
             backend,
             scheduler,
             range_cache,
@@ -166,31 +170,37 @@ impl Store {
             warming_window: WarmingWindow::new(),
             removes_trailing_dots: AtomicBool::new(false),
             mirror: OnceLock::new(),
-        }))
+        });
+        Self { state, write_gate: WriteGate::default() }
+    }
+
+    /// Returns a clone whose writes and deletes fail with [`StoreError::Standby`] while `write_gate` is closed.
+    pub fn with_write_gate(&self, write_gate: WriteGate) -> Self {
+        Self { state: self.state.clone(), write_gate }
     }
 
     /// Gives this store and its clones the record mirror, unless they have one. Call it before a node starts.
     pub fn attach_mirror(&self, mirror: RecordMirror) {
-        self.0.mirror.get_or_init(|| Arc::new(mirror));
+        self.state.mirror.get_or_init(|| Arc::new(mirror));
     }
 
     /// Returns the mirror of [`Store::attach_mirror`].
     pub fn get_mirror(&self) -> Option<&Arc<RecordMirror>> {
-        self.0.mirror.get()
+        self.state.mirror.get()
     }
 
     /// Returns the environment that the store was created with.
     pub fn get_environment(&self) -> &Environment {
-        &self.0.environment
+        &self.state.environment
     }
 
     pub(crate) fn get_backend(&self) -> &Backend {
-        &self.0.backend
+        &self.state.backend
     }
 
     /// Returns whether [`Store::connect`] has seen the key `a./b` stored as `a/b`, as Azure stores it.
     pub fn removes_trailing_dots(&self) -> bool {
-        self.0.removes_trailing_dots.load(Ordering::Relaxed)
+        self.state.removes_trailing_dots.load(Ordering::Relaxed)
     }
 
     /// Reads exactly `range` of an immutable object. A range that ends beyond the object is an error.
@@ -203,12 +213,12 @@ impl Store {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let byte_count = (range.end - range.start).min(self.0.sizes.range_chunk_bytes);
+        let byte_count = (range.end - range.start).min(self.state.sizes.range_chunk_bytes);
         record_reread(self, key, byte_count);
         let request = RangeRequest { key: key.into(), range, priority };
         let start_read = |request| self.clone().read_chunks(request);
-        let is_throttled = || self.0.scheduler.is_prefix_throttled(key);
-        let result = self.0.range_cache.get_or_read(request, start_read, is_throttled).await;
+        let is_throttled = || self.state.scheduler.is_prefix_throttled(key);
+        let result = self.state.range_cache.get_or_read(request, start_read, is_throttled).await;
         result.inspect_err(|error| self.record_failure(RequestKind::Get, key, byte_count, error))
     }
 
@@ -220,7 +230,7 @@ impl Store {
         attempt: impl Fn() -> F,
     ) -> impl Future<Output = Result<T, StoreError>> {
         let Request { operation, key, priority, .. } = request;
-        self.0.scheduler.execute_with_timeout_handler(request, attempt, move || {
+        self.state.scheduler.execute_with_timeout_handler(request, attempt, move || {
             if priority > Priority::Query {
                 self.record_failed_transfer(FailedTransfer::new(operation, key, byte_count));
             }
@@ -234,7 +244,7 @@ impl Store {
     }
 
     pub(crate) fn record_failed_transfer(&self, mut transfer: FailedTransfer) {
-        let mut last = self.0.failed_transfer.lock();
+        let mut last = self.state.failed_transfer.lock();
         if let Some(last) = last.take() {
             transfer.byte_count = transfer.byte_count.max(last.byte_count);
             transfer.upload_directory = transfer.upload_directory.or(last.upload_directory);
@@ -245,13 +255,13 @@ impl Store {
     /// Returns the last key, the last upload directory and the largest size of the transfers that have failed since
     /// the previous call.
     pub fn take_failed_transfer(&self) -> Option<FailedTransfer> {
-        self.0.failed_transfer.lock().take()
+        self.state.failed_transfer.lock().take()
     }
 
     /// Returns whether `byte_count` bytes can be written to `key`, and one range chunk of them be read back unchanged.
     /// Throttling is no failure, nor is a concurrent probe that has replaced or deleted `key`.
     pub async fn probe_transfer(&self, key: &str, byte_count: u64) -> bool {
-        let StoreState { backend, scheduler, sizes, .. } = &*self.0;
+        let StoreState { backend, scheduler, sizes, .. } = &*self.state;
         let byte_count = byte_count.max(1);
         let read_byte_count = byte_count.min(sizes.range_chunk_bytes);
         // The chunks of the payload share one buffer, so a probe of any size needs no further memory.
@@ -277,7 +287,8 @@ impl Store {
     /// Returns whether an empty object can be written to `key`. Throttling is no failure.
     pub async fn probe_upload(&self, key: &str) -> bool {
         let request = Request { operation: RequestKind::Put, key, byte_count: 0, priority: Priority::Head };
-        let result = self.0.scheduler.execute(request, || self.0.backend.put(key, Bytes::new().into())).await;
+        let result =
+            self.state.scheduler.execute(request, || self.state.backend.put(key, Bytes::new().into())).await;
         !result.is_err_and(|error| error.is_access_failure())
     }
 
@@ -292,7 +303,7 @@ impl Store {
         self,
         RangeRequest { key, range, priority }: RangeRequest,
     ) -> Result<Bytes, StoreError> {
-        let StoreState { backend, sizes, warming_window, .. } = &*self.0;
+        let StoreState { backend, sizes, warming_window, .. } = &*self.state;
         let key = &*key;
         let read_chunk = |start: u64, max_length: u64| {
             let chunk = start..range.end.min(start.saturating_add(max_length));
@@ -305,7 +316,7 @@ impl Store {
         }
         let is_paced = || priority == Priority::Warming && warming_window.is_enforced();
         let length = range.end - range.start;
-        self.0.environment.count_event_if(length > sizes.range_chunk_bytes, "several range chunks");
+        self.state.environment.count_event_if(length > sizes.range_chunk_bytes, "several range chunks");
         if length <= sizes.range_chunk_bytes && !is_paced() {
             return read_chunk(range.start, length).await;
         }
@@ -326,7 +337,7 @@ impl Store {
 
     /// Lets the reads at [`Priority::Warming`] run at full speed beside queries, because a query waits for one.
     pub fn suspend_warming_window(&self) -> WindowSuspension {
-        self.0.warming_window.create_suspension()
+        self.state.warming_window.create_suspension()
     }
 
     /// Reads a whole small object, or returns `None` if it does not exist. The read starts after this call.
@@ -336,7 +347,7 @@ impl Store {
         priority: Priority,
     ) -> Result<Option<(Bytes, ObjectVersion)>, StoreError> {
         let request = Request { operation: RequestKind::Get, key, byte_count: 0, priority };
-        let result = self.0.scheduler.execute(request, || self.0.backend.get(key)).await;
+        let result = self.state.scheduler.execute(request, || self.state.backend.get(key)).await;
         if let Ok(Some((bytes, _))) = &result {
             record_reread(self, key, bytes.len() as u64);
         }
@@ -350,9 +361,10 @@ impl Store {
     }
 
     async fn execute_put(&self, request: Request<'_>, bytes: Bytes) -> Result<(), StoreError> {
+        self.write_gate.check_open()?;
         let (key, byte_count) = (request.key, bytes.len() as u64);
         let result = self
-            .execute_transfer(request, byte_count, || self.0.backend.put(key, bytes.clone().into()))
+            .execute_transfer(request, byte_count, || self.state.backend.put(key, bytes.clone().into()))
             .await;
         result.inspect_err(|error| self.record_failure(RequestKind::Put, key, byte_count, error))
     }
@@ -385,28 +397,32 @@ impl Store {
         bytes: Bytes,
         expected: Option<&ObjectVersion>,
     ) -> Result<Option<ObjectVersion>, StoreError> {
+        self.write_gate.check_open()?;
         let request = Request {
             operation: RequestKind::Put,
             key,
             byte_count: bytes.len() as u64,
             priority: Priority::Head,
         };
-        let attempt = || async { Ok(self.0.backend.swap(key, bytes.clone(), expected).await?) };
-        let result = self.0.scheduler.execute(request, attempt).await;
+        let attempt = || async { Ok(self.state.backend.swap(key, bytes.clone(), expected).await?) };
+        let result = self.state.scheduler.execute(request, attempt).await;
         result.inspect_err(|error| self.record_failure(RequestKind::Put, key, bytes.len() as u64, error))
     }
 
     /// Sends one conditional write. `expected` of `None` requires that the object does not exist.
     pub async fn swap(&self, key: &str, bytes: Bytes, expected: Option<&ObjectVersion>) -> SwapOutcome {
+        if let Err(error) = self.write_gate.check_open() {
+            return SwapOutcome::Refused(error);
+        }
         let byte_count = bytes.len() as u64;
         let request = Request { operation: RequestKind::Swap, key, byte_count, priority: Priority::Head };
         // The scheduler must see a refusal as an error, because it may lower the rate limit.
         let is_refused = AtomicBool::new(false);
         let attempt = || async {
-            let result = self.0.backend.swap(key, bytes.clone(), expected).await;
+            let result = self.state.backend.swap(key, bytes.clone(), expected).await;
             Ok(result.inspect_err(|error| is_refused.store(!error.may_take_effect, Ordering::Relaxed))?)
         };
-        let result = self.0.scheduler.execute(request, attempt).await;
+        let result = self.state.scheduler.execute(request, attempt).await;
         match result.inspect_err(|error| self.record_failure(RequestKind::Swap, key, byte_count, error)) {
             Ok(Some(version)) => SwapOutcome::Applied(version),
             Ok(None) => SwapOutcome::Conflict,
@@ -435,7 +451,7 @@ impl Store {
         limit: Option<usize>,
         priority: Priority,
     ) -> impl Stream<Item = Result<Vec<ObjectEntry>, StoreError>> {
-        let StoreState { backend, scheduler, sizes, .. } = &*self.0;
+        let StoreState { backend, scheduler, sizes, .. } = &*self.state;
         let cursor = Some(ListCursor { start_after, page_token: None });
         stream::try_unfold((cursor, limit.unwrap_or(usize::MAX)), move |(cursor, remaining_count)| {
             let directory = directory.clone();
@@ -449,7 +465,7 @@ impl Store {
                 page.truncate(remaining_count);
                 let remaining_count = remaining_count - page.len();
                 let has_next_page = cursor.is_some() && remaining_count > 0;
-                self.0.environment.count_event_if(has_next_page, "several listing pages");
+                self.state.environment.count_event_if(has_next_page, "several listing pages");
                 Ok(Some((page, (cursor, remaining_count))))
             }
         })
@@ -457,12 +473,15 @@ impl Store {
 
     /// Deletes `keys` in bulk requests. A missing object is not an error.
     pub async fn delete(&self, keys: Vec<String>) -> Result<(), StoreError> {
-        self.0.environment.count_event_if(keys.len() > self.0.sizes.key_count, "several bulk deletes");
-        for batch in keys.chunks(self.0.sizes.key_count) {
+        self.write_gate.check_open()?;
+        self.state
+            .environment
+            .count_event_if(keys.len() > self.state.sizes.key_count, "several bulk deletes");
+        for batch in keys.chunks(self.state.sizes.key_count) {
             let priority = Priority::Background;
             let request = Request { operation: RequestKind::Delete, key: &batch[0], byte_count: 0, priority };
             let remaining_keys = Mutex::new(batch.iter().cloned().collect());
-            self.0.scheduler.execute(request, || self.0.backend.delete(&remaining_keys)).await?;
+            self.state.scheduler.execute(request, || self.state.backend.delete(&remaining_keys)).await?;
         }
         Ok(())
     }
@@ -470,12 +489,12 @@ impl Store {
     /// Call once per query, before any work. Refuses it during an outage, or if
     /// [`Store::check_read_admission`] has recently refused most queries, and most prefixes are impaired.
     pub fn check_admission(&self) -> Result<(), StoreError> {
-        self.0.scheduler.check_admission()
+        self.state.scheduler.check_admission()
     }
 
     /// Returns whether a read of a query has timed out, and no read that began after it has succeeded.
     pub fn has_timed_out_reads(&self) -> bool {
-        self.0.scheduler.has_timed_out_reads()
+        self.state.scheduler.has_timed_out_reads()
     }
 
     /// Call immediately before a query's first read round. Refuses the whole round if any of its uncached `ranges`
@@ -485,13 +504,13 @@ impl Store {
         ranges: impl IntoIterator<Item = (String, Range<u64>)>,
     ) -> Result<(), StoreError> {
         let uncached_ranges =
-            ranges.into_iter().filter(|(key, range)| !self.0.range_cache.contains_range(key, range));
-        self.0.scheduler.check_read_admission(uncached_ranges.map(|(key, _)| key))
+            ranges.into_iter().filter(|(key, range)| !self.state.range_cache.contains_range(key, range));
+        self.state.scheduler.check_read_admission(uncached_ranges.map(|(key, _)| key))
     }
 
     /// Returns whether most prefixes have answered the reads of queries in time since `start`. A read that was slow
     /// meanwhile has then waited for its own prefix, and not in a queue that all reads share.
     pub fn are_most_prefixes_timely(&self, start: Instant) -> bool {
-        self.0.scheduler.are_most_prefixes_timely(start)
+        self.state.scheduler.are_most_prefixes_timely(start)
     }
 }

@@ -112,7 +112,10 @@ impl Cluster {
             let ids = failure_counts.iter().filter(|&(&id, &count)| {
                 count >= REPORTED_FAILURE_COUNT && directory.has_recent_heartbeat(id)
             });
-            (format_report_keys(self.local_id, ids.map(|(&id, _)| id)), directory.list_local_report_keys())
+            (
+                format_report_keys(&self.view.heartbeat_directory, self.local_id, ids.map(|(&id, _)| id)),
+                directory.list_local_report_keys(),
+            )
         };
         self.store
             .put_empty_objects(keys.difference(&listed_keys).cloned().collect(), Priority::Head)

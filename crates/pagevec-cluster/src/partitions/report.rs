@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use crate::NodeId;
-use crate::directory::HEARTBEAT_DIRECTORY;
 
 /// Some stores allow only 255 bytes between two slashes.
 const IDS_PER_KEY: usize = 24;
@@ -20,16 +19,19 @@ pub fn shorten_id(id: NodeId) -> u32 {
     id.0 as u32
 }
 
-pub fn format_report_keys(reporter_id: NodeId, ids: impl Iterator<Item = NodeId>) -> BTreeSet<String> {
+pub fn format_report_keys(
+    directory: &str,
+    reporter_id: NodeId,
+    ids: impl Iterator<Item = NodeId>,
+) -> BTreeSet<String> {
     let names: Vec<_> = ids.map(|id| format!("{:08x}", shorten_id(id))).collect();
-    let format_key =
-        |names: &[String]| format!("{HEARTBEAT_DIRECTORY}/unreachable-{reporter_id}-{}", names.join("-"));
+    let format_key = |names: &[String]| format!("{directory}/unreachable-{reporter_id}-{}", names.join("-"));
     names.chunks(IDS_PER_KEY).map(format_key).collect()
 }
 
 impl Report {
     pub fn parse_key(key: &str) -> Option<Self> {
-        let mut fields = key.strip_prefix(HEARTBEAT_DIRECTORY)?.strip_prefix("/unreachable-")?.split('-');
+        let mut fields = key.split_once("/unreachable-")?.1.split('-');
         let reporter_id = NodeId(u64::from_str_radix(fields.next()?, 16).ok()?);
         let short_ids = fields.map(|field| u32::from_str_radix(field, 16).ok()).collect::<Option<_>>()?;
         Some(Self { key: key.to_owned(), reporter_id, short_ids })

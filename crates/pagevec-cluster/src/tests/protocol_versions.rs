@@ -113,7 +113,7 @@ async fn heartbeats_can_gain_fields_and_those_of_format_1_are_ignored() {
         let record = postcard::to_allocvec(&(format_version, member, "new field")).unwrap();
         fixture
             .store
-            .put(&directory::format_record_key(&record), Bytes::new(), Priority::Head)
+            .put(&directory::format_record_key("nodes", &record), Bytes::new(), Priority::Head)
             .await
             .unwrap();
         nodes[0].view.list_heartbeats(false).await.unwrap();

@@ -214,6 +214,7 @@ impl Supervisor {
     ) -> Result<NextWork> {
         let mut admission = FlushAdmission::default();
         loop {
+            self.cluster.wait_for_standby_state(false).await;
             // The leader cannot reach an excluded node, so each would keep taking over from the other.
             while self.cluster.is_excluded() {
                 sleep(STANDBY_INTERVAL).await;

@@ -42,6 +42,8 @@ pub struct Deployment {
     pub limits: Limits,
     /// Whether the nodes that start later have a record mirror, which shares the bucket.
     pub has_mirror: bool,
+    /// That of the nodes that start later.
+    pub standby_name: Option<&'static str>,
     /// In the order in which the nodes started.
     pub node_environments: Mutex<Vec<Environment>>,
 }
@@ -59,6 +61,7 @@ impl Deployment {
             clock_offset_ms: 0,
             limits: Limits::default(),
             has_mirror: false,
+            standby_name: None,
             node_environments: Mutex::default(),
         }
     }
@@ -94,7 +97,7 @@ impl Deployment {
         std::fs::create_dir(directory).unwrap_or_else(|error| panic!("cannot create {directory}: {error}"));
         let objects: Vec<_> = self.bucket.list(None).try_collect().await.unwrap();
         for key in objects.iter().map(|object| object.location.as_ref()) {
-            if !key.starts_with("nodes/") {
+            if !key.starts_with("nodes") {
                 let (bytes, _) = self.store.get(key, Priority::Head).await.unwrap().unwrap();
                 let path = Path::new(directory).join(key);
                 std::fs::create_dir_all(path.parent().unwrap()).unwrap();
@@ -134,6 +137,7 @@ impl Deployment {
         let (environment, address) = (Environment::simulated(seed), format!("node-{seed}:1"));
         let mut config = NodeConfig { indexer, ..NodeConfig::new(role, MEMORY_BYTES, address.clone()) };
         config.limits = self.limits.clone();
+        config.cluster.standby_name = self.standby_name.map(Into::into);
         // Every lookup calls the key index, which does not cover runs of format 1.
         config.segments.max_unindexed_task_count = 0;
         // Even a filter delete of two rows then logs digests of long ids.

@@ -18,6 +18,7 @@ mod mirror;
 mod open_jobs;
 mod overlays;
 mod partition_key;
+mod promotions;
 mod restores;
 mod rows;
 mod text_indexes;

@@ -3,6 +3,7 @@
 mod ambiguity;
 mod delta;
 mod durability;
+mod fence;
 mod fresh_read;
 mod guard;
 mod marker_check;

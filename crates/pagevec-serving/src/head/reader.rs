@@ -140,6 +140,7 @@ impl HeadReader {
         let min_version = namespace.get_min_version().max(get_ambiguous_version(namespace) + 1);
         get_newest_stored_head(namespace)
             .filter(|stored| stored.head.version >= min_version && !self.guard.has_fault(namespace))
+            .filter(|stored| self.is_fenced(&stored.head))
             .filter(|stored| stored.head.features.check_writer_support(&namespace.name).is_ok())
     }
 

@@ -31,12 +31,14 @@ struct RepairState {
 
 impl HeadReader {
     /// Reads the head from the store, as the base of a swap. Both objects have held it, so it may be acknowledged.
+    /// It is fenced against other fleets first.
     pub async fn read_stored_head(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<StoredHead>> {
         let message = format!("other nodes keep replacing the head of namespace {:?}", namespace.name);
         let mut last_error = Error::new(ErrorCode::Overloaded, message);
+        let mut has_listed = false;
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
-            let pair = self.read_head_pair(namespace).await?;
-            match self.prepare_swap_base(namespace, pair).await {
+            let (pair, promotion_number) = self.read_pair_for_swap(namespace, &mut has_listed).await?;
+            match self.prepare_swap_base(namespace, pair, promotion_number).await {
                 Ok(Some(base)) => return Ok(observe_stored_head(namespace, base)),
                 Ok(None) => continue,
                 Err(SwapError { cause, may_take_effect: false }) => return Err(cause.into()),
@@ -67,16 +69,19 @@ impl HeadReader {
         &self,
         namespace: &Namespace,
         pair: HeadPair,
+        promotion_number: u64,
     ) -> Result<Option<StoredHead>, SwapError> {
         let preparation = pair.clone().prepare_swap(&self.store, &namespace.name);
         let Some(pair) = join(preparation, self.repair_marker(namespace, &pair)).await.0? else {
             return Ok(None);
         };
         let base = pair.get_swap_base().expect("both objects are prepared");
-        if !is_ambiguous_head(namespace, &base.head) {
+        let needs_fence = base.head.version > 0 && base.head.promotion_number != promotion_number;
+        if !needs_fence && !is_ambiguous_head(namespace, &base.head) {
             return Ok(Some(base));
         }
-        let head = Head { version: base.head.version + 1, ..Head::clone(&base.head) };
+        let mut head = Head { version: base.head.version + 1, ..Head::clone(&base.head) };
+        head.set_promotion_number(promotion_number);
         let proposal = base.propose_successor(&self.store, head, base.receipts.clone());
         base.swap_copy(&self.store, &namespace.name, &proposal).await?;
         Ok(None)
@@ -117,6 +122,9 @@ impl HeadReader {
     }
 
     async fn repair_pair(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<()> {
+        if self.cluster.is_standby() {
+            return Ok(());
+        }
         let pair = self.read_head_pair(namespace).await?;
         let is_copy_ahead = pair.is_copy_ahead();
         let synchronization = pair.clone().synchronize_objects(&self.store, &namespace.name);

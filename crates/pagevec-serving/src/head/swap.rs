@@ -78,12 +78,14 @@ impl HeadReader {
         };
         let check_pair = async {
             if base.version == 0 {
-                return Ok(true);
+                // No head can show that another fleet has been promoted.
+                return self.cluster.confirm_promotion_number().await.map(|_| true);
             }
-            match HeadPair::read(&self.store, &namespace.name, Priority::Head).await {
-                Err(error) if error.is_corrupt() => Ok(false),
-                result => result.map(|pair| pair.is_synchronized() && pair.stored.head.is_same_swap(base)),
-            }
+            let pair = match HeadPair::read(&self.store, &namespace.name, Priority::Head).await {
+                Err(error) if error.is_corrupt() => return Ok(false),
+                result => result?,
+            };
+            Ok(pair.is_synchronized() && pair.stored.head.is_same_swap(base) && self.is_fenced(base))
         };
         let (marker, is_current) = futures::try_join!(check_artifacts, check_pair)?;
         Ok(marker.filter(|_| is_current))
@@ -108,9 +110,10 @@ impl HeadReader {
         namespace: &Arc<Namespace>,
         base: &StoredHead,
         marker: &StoredMarker,
-        head: Head,
+        mut head: Head,
         receipts: Receipts,
     ) -> Result<Option<StoredHead>, SwapFailure> {
+        head.set_promotion_number(self.cluster.get_promotion_number()?);
         let proposal = base.propose_successor(&self.store, head, receipts);
         let result = self.commit_proposal(namespace, base, &proposal).await;
         // A node that was paused through a purge has just stored its rows again. The proof shows that neither the

@@ -204,6 +204,17 @@ impl VersionCache {
         }
     }
 
+    /// Loads the current version of each namespace that has a loaded one. It does not count as their use.
+    pub async fn refresh_loaded_namespaces(&self) {
+        for namespace in self.namespaces.list_open_namespaces() {
+            if self.get_loaded_version(&namespace).is_some()
+                && let Err(error) = self.confirm_version(&namespace).await
+            {
+                tracing::debug!(%error, namespace = %namespace.name, "cannot load the current version");
+            }
+        }
+    }
+
     /// Returns a snapshot at least as new as every version that was published before this call.
     pub async fn confirm_version(&self, namespace: &Arc<Namespace>) -> Result<Arc<LoadedVersion>> {
         let _stage = enter_stage(Stage::VersionCheck);

@@ -39,6 +39,7 @@ mod selective_exports;
 mod shared_commits;
 mod snapshots;
 mod sparse_namespaces;
+mod standby;
 mod store_access;
 mod stored_imports;
 mod text;

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use pagevec_simulation::{LabelMode, run_seed, run_seed_with_labels};
+use pagevec_simulation::{LabelMode, run_seed, run_seed_with_labels, run_seed_with_promotions};
 
 const SEED_COUNT: u64 = 450;
 const TEXT_SEED_COUNT: u64 = 24;
+const PROMOTION_SEED_COUNT: u64 = 12;
 
 /// Runs the seeds `0..seed_count` on all cores.
 fn map_seeds<T: Send>(seed_count: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
@@ -125,6 +126,19 @@ fn random_seeds_keep_every_invariant_with_text_filters() {
         "shared filter commit",
         "snapshot query",
     ] {
+        assert!(
+            reports.iter().any(|report| report.event_counts.contains_key(event)),
+            "no seed reaches {event:?}"
+        );
+    }
+}
+
+#[test]
+fn random_seeds_keep_every_invariant_with_promotions() {
+    let reports = map_seeds(PROMOTION_SEED_COUNT, |seed| {
+        run_seed_with_promotions(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+    });
+    for event in ["error Standby", "fenced head", "write to a fenced fleet"] {
         assert!(
             reports.iter().any(|report| report.event_counts.contains_key(event)),
             "no seed reaches {event:?}"

@@ -7,6 +7,7 @@ mod demo;
 mod dev;
 mod local_cluster;
 mod process;
+mod promote;
 mod recover_head;
 mod serve;
 mod serve_arguments;
@@ -40,6 +41,8 @@ pub enum Command {
     Restore(crate::bulk::RestoreArguments),
     /// Show nodes, namespaces, versions, recall and backlog
     Status(status::StatusArguments),
+    /// Make a standby fleet the one that writes, and fence the previous one
+    Promote(promote::PromoteArguments),
     /// Replace a missing, corrupt or rolled-back head of a namespace
     RecoverHead(recover_head::RecoverHeadArguments),
     /// The store process of `dev` and `demo`, which therefore need no second executable
@@ -68,6 +71,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Backup(arguments) => run_future(None, crate::bulk::run_backup(arguments)),
         Command::Restore(arguments) => run_future(None, crate::bulk::run_restore(arguments)),
         Command::Status(arguments) => run_future(Some(NonZeroUsize::MIN), status::run_status(arguments)),
+        Command::Promote(arguments) => run_future(Some(NonZeroUsize::MIN), promote::run_promote(arguments)),
         Command::RecoverHead(arguments) => {
             run_future(Some(NonZeroUsize::MIN), recover_head::run_recover_head(arguments))
         }

@@ -32,6 +32,11 @@ pub fn list_warnings(status: &Status, nodes: &[NodeHealth]) -> Vec<String> {
     if lacks_role(Role::Indexer) {
         lines.push("WARNING: there is no indexer, so nothing is indexed or erased".to_owned());
     }
+    if status.is_standby {
+        lines.push(
+            "WARNING: this fleet is a standby, so it refuses writes until `pagevec promote`".to_owned(),
+        );
+    }
     lines.extend(status.bucket_retention.iter().map(|cause| format!("WARNING: {cause}")));
     for member in &status.members {
         let problems = list_node_problems(member, nodes.iter().find(|node| node.id == member.id));

@@ -61,6 +61,7 @@ impl Code {
                 ErrorCode::VersionRetired => ("version_retired", StatusCode::SERVICE_UNAVAILABLE),
                 ErrorCode::HeadLost => ("head_lost", StatusCode::SERVICE_UNAVAILABLE),
                 ErrorCode::UnsupportedFormat => ("unsupported_format", StatusCode::SERVICE_UNAVAILABLE),
+                ErrorCode::Standby => ("standby", StatusCode::SERVICE_UNAVAILABLE),
                 // Not 502 to 504, which proxies repeat.
                 ErrorCode::OutcomeUnknown => ("outcome_unknown", StatusCode::INTERNAL_SERVER_ERROR),
                 ErrorCode::CorruptData => ("corrupt_data", StatusCode::INTERNAL_SERVER_ERROR),

@@ -32,6 +32,7 @@ fn record_node(node: &Node, health: &NodeHealth) {
     let count_members =
         |role| node.list_members().iter().filter(|member| member.role.includes(role)).count() as f64;
     set_gauge("pagevec_ready", health.unready_cause.is_none().into(), "1 if this node is ready");
+    set_gauge("pagevec_standby", node.is_standby().into(), "1 if the fleet of this node only reads");
     set_gauge("pagevec_cluster_indexers", count_members(Role::Indexer), "Live indexers");
     set_gauge("pagevec_cluster_query_nodes", count_members(Role::Query), "Live query nodes");
     set_gauge(

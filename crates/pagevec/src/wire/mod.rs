@@ -8,6 +8,7 @@ mod grouping;
 mod json;
 mod parsed_size;
 mod patches;
+mod promotion;
 mod query;
 mod rank_by;
 mod recall;
@@ -23,6 +24,7 @@ mod write_response;
 
 pub use json::{ExactJson, parse_json};
 pub use parsed_size::estimate_parsed_bytes;
+pub use promotion::{PromotionRequest, PromotionResponse};
 pub use query::{ParsedQuery, Projection, ResultFormat, check_row_count, parse_filter, parse_query};
 pub use recall::{ParsedRecall, parse_recall};
 pub use response::{JsonPiece, QueryResponse, QueryResult, ResultSummary, WireRows};

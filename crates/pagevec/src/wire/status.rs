@@ -9,6 +9,11 @@ use serde::{Deserialize, Serialize};
 pub struct Status {
     /// The release of the answering node.
     pub version: String,
+    /// The name of its fleet. The first fleet of a bucket has none.
+    pub fleet: Option<String>,
+    /// Whether its fleet only reads.
+    #[serde(default)]
+    pub is_standby: bool,
     /// Index pages that the answering node holds in memory.
     pub index_memory_bytes: u64,
     /// The fraction of the query nodes' usable memory that one replica takes at the smallest code width.

@@ -21,6 +21,7 @@ mod openapi;
 mod recall;
 mod slow_queries;
 mod snapshots;
+mod standby;
 mod store_access;
 mod support;
 mod unknown_outcomes;

@@ -2,6 +2,7 @@
 
 mod namespaces;
 mod operations;
+mod promotion;
 mod query;
 mod retention;
 mod write;
@@ -51,6 +52,7 @@ fn list_routes(state: &ApiState) -> Vec<Route> {
         Route::post("/v1/namespaces/{namespace}/purge", &[Purge], retention::purge_namespace).audit_change("purge"),
         Route::get("/v1/status", &[Metrics], operations::get_status),
         Route::get("/v1/nodes", &[Metrics], operations::list_nodes),
+        Route::post("/v1/promote", &[Admin], promotion::promote_fleet).audit_change("promote"),
         Route::get("/metrics", &[Metrics], operations::render_metrics),
         Route::get("/healthz", &[], operations::check_health).allow_any_client(),
         Route::get("/readyz", &[], operations::check_readiness).allow_any_client(),

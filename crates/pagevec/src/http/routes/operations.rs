@@ -80,6 +80,8 @@ pub async fn get_status(
     }
     Ok(Json(Status {
         version: env!("CARGO_PKG_VERSION").to_owned(),
+        fleet: node.get_fleet_name().map(str::to_owned),
+        is_standby: node.is_standby(),
         index_memory_bytes: node.get_index_memory_bytes(),
         capacity_used_ratio: node.get_capacity_used_ratio(),
         members: node.list_members().iter().map(MemberStatus::from).collect(),

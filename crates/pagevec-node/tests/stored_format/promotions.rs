@@ -1,0 +1,82 @@
+//! A standby on the buckets of earlier formats, and the bucket `feature_promotions`, whose active fleet has a name.
+
+use std::time::Duration;
+
+use pagevec_catalog::{format_head_copy_key, format_head_key};
+use pagevec_node::ErrorCode;
+use pagevec_storage::{FORMAT_VERSION, ObjectVersion, read_format_version};
+
+use super::*;
+
+const DIRECTORY_NAME: &str = "feature_promotions";
+const FLEET_NAME: &str = "next";
+const FIXTURE: &Fixture = &FIXTURES[1];
+const INITIAL_WRITE: Write = Write { revision: 0, upserts: 0..240, step: 1, deletes: 0..0 };
+const LATER_WRITE: Write = Write { revision: 100, upserts: 300..310, step: 1, deletes: 1..5 };
+
+async fn list_shared_objects(store: &Store) -> Vec<(String, ObjectVersion)> {
+    let entries = store.list("", None, None, Priority::Head).await.unwrap().into_iter();
+    entries.filter(|entry| !entry.key.starts_with("nodes-")).map(|entry| (entry.key, entry.version)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "runs once, and fails if the directory exists"]
+async fn write_fixture() {
+    let mut deployment = Deployment::new(1);
+    let old_node = deployment.start_query_node().await;
+    old_node.write(&Scope::anonymous(FIXTURE.name), FIXTURE.create_request(&INITIAL_WRITE)).await.unwrap();
+    deployment.standby_name = Some(FLEET_NAME);
+    let node = deployment.start_query_node().await;
+    node.promote_fleet(None).await.unwrap();
+    node.drain().await;
+    deployment.save_directory(DIRECTORY_NAME).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_promotion_selects_the_active_fleet() {
+    let mut deployment = Deployment::load_directory(DIRECTORY_NAME, "").await;
+    let head = StoredHead::read(&deployment.store, FIXTURE.name, Priority::Query).await.unwrap().head;
+    assert!(head.promotion_number == 1 && head.features.writer.contains("promotions"));
+    let mut expected = Table::new();
+    apply_write(&mut expected, FIXTURE, &INITIAL_WRITE);
+    for (standby_name, expected_code) in
+        [(Some("other"), Some(ErrorCode::Standby)), (Some(FLEET_NAME), None), (None, None)]
+    {
+        deployment.standby_name = standby_name;
+        let node = deployment.start_query_node().await;
+        assert_eq!(node.get_fleet_name(), standby_name.or(Some(FLEET_NAME)));
+        let result = node.write(&Scope::anonymous(FIXTURE.name), FIXTURE.create_request(&LATER_WRITE)).await;
+        assert_eq!(result.err().map(|error| error.code), expected_code);
+        if expected_code.is_none() {
+            apply_write(&mut expected, FIXTURE, &LATER_WRITE);
+        }
+        check_lookups(&node, FIXTURE, &expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn standby_changes_no_object_of_format_6_until_its_promotion() {
+    let mut deployment = Deployment::load(6).await;
+    let store = deployment.store.clone();
+    let stored_objects = list_shared_objects(&store).await;
+    deployment.standby_name = Some(FLEET_NAME);
+    let node = deployment.start_query_node().await;
+    deployment.start_indexer(FIXTURE).await;
+    let mut expected = compute_stored_table(FIXTURE);
+    check_lookups(&node, FIXTURE, &expected).await;
+    let names = node.list_namespaces("", None, 100).await.unwrap().names;
+    tokio::time::sleep(Duration::from_secs(400)).await;
+    assert_eq!(list_shared_objects(&store).await, stored_objects);
+
+    let page = node.promote_fleet(None).await.unwrap();
+    assert!(page.errors.is_empty() && page.fenced_count >= names.len(), "{page:?}");
+    let head_keys = names.iter().flat_map(|name| [format_head_key(name), format_head_copy_key(name)]);
+    for key in head_keys.chain(["cluster/secret".to_owned()]) {
+        let (bytes, _) = store.get(&key, Priority::Head).await.unwrap().unwrap();
+        assert_eq!(read_format_version(&bytes), Some(FORMAT_VERSION), "{key}");
+    }
+    node.write(&Scope::anonymous(FIXTURE.name), FIXTURE.create_request(&LATER_WRITE)).await.unwrap();
+    apply_write(&mut expected, FIXTURE, &LATER_WRITE);
+    wait_until_settled(&node, FIXTURE.name).await;
+    check_lookups(&node, FIXTURE, &expected).await;
+}
