@@ -16,8 +16,7 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::credentials::store_secret;
-use crate::rpc::PROTOCOL_VERSIONS;
-use crate::{Cluster, Rpc};
+use crate::{Cluster, ClusterConfig, Rpc};
 
 const RECORD_KEY: &str = "cluster/promotion";
 const MAX_SWAP_COUNT: u32 = 4;
@@ -45,15 +44,14 @@ impl PromotionRecord {
     }
 
     /// Fails if a later release has been promoted, whose data this one may be unable to read.
-    fn check_protocol_version(&self) -> Result<()> {
-        if self.protocol_version <= *PROTOCOL_VERSIONS.end() {
+    fn check_protocol_version(&self, local_version: u16) -> Result<()> {
+        if self.protocol_version <= local_version {
             return Ok(());
         }
         let message = format!(
             "{RECORD_KEY} shows that a fleet with protocol version {} has been promoted, and this release has version \
-             {}: upgrade pagevec",
-            self.protocol_version,
-            PROTOCOL_VERSIONS.end()
+             {local_version}: upgrade pagevec",
+            self.protocol_version
         );
         Err(Error::new(ErrorCode::UnsupportedFormat, message))
     }
@@ -67,17 +65,23 @@ pub(crate) fn format_heartbeat_directory(fleet_name: Option<&str>) -> String {
 /// The fleet of the local node, and the newest record that the node has read.
 pub(crate) struct Fleet {
     pub name: Option<String>,
+    protocol_version: u16,
     record: watch::Sender<PromotionRecord>,
     write_gate: WriteGate,
 }
 
 impl Fleet {
-    /// Returns the fleet `standby_name`, which is active if it has been promoted, or else the active fleet.
-    pub async fn select_fleet(store: &Store, standby_name: Option<String>) -> Result<Self> {
+    /// Returns the fleet `config.standby_name`, which is active if it has been promoted, or else the active fleet.
+    pub async fn select_fleet(store: &Store, config: &ClusterConfig) -> Result<Self> {
         let (record, _) = PromotionRecord::read(store).await?;
-        record.check_protocol_version()?;
-        let name = standby_name.or(record.fleet_name.clone());
-        let fleet = Self { name, record: watch::Sender::default(), write_gate: WriteGate::default() };
+        record.check_protocol_version(config.protocol_version)?;
+        let name = config.standby_name.clone().or(record.fleet_name.clone());
+        let fleet = Self {
+            name,
+            protocol_version: config.protocol_version,
+            record: watch::Sender::default(),
+            write_gate: WriteGate::default(),
+        };
         fleet.observe_record(record);
         Ok(fleet)
     }
@@ -156,7 +160,7 @@ impl Cluster {
     async fn store_promotion_record(&self) -> Result<PromotionRecord> {
         for _ in 0..MAX_SWAP_COUNT {
             let (stored, object_version) = PromotionRecord::read(&self.store).await?;
-            stored.check_protocol_version()?;
+            stored.check_protocol_version(self.fleet.protocol_version)?;
             let known_number = self.fleet.record.borrow().number;
             if stored.fleet_name == self.fleet.name && stored.number >= known_number {
                 return Ok(stored);
@@ -164,7 +168,7 @@ impl Cluster {
             let record = PromotionRecord {
                 number: stored.number.max(known_number) + 1,
                 fleet_name: self.fleet.name.clone(),
-                protocol_version: *PROTOCOL_VERSIONS.end(),
+                protocol_version: self.fleet.protocol_version,
             };
             let bytes = seal(RECORD_KEY, &record);
             if self.store.swap_with_retries(RECORD_KEY, bytes, object_version.as_ref()).await?.is_some() {

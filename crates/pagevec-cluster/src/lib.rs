@@ -25,7 +25,6 @@ mod transport;
 mod view;
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,7 +50,7 @@ pub use self::peer::Health;
 use self::peer::Peer;
 pub use self::rescan::request_rescan;
 pub use self::rpc::Rpc;
-use self::rpc::{HandlerTable, PROTOCOL_VERSIONS};
+use self::rpc::{HandlerTable, PROTOCOL_VERSION};
 use self::server::Server;
 use self::tasks::TaskScope;
 use self::tls::TlsEndpoint;
@@ -73,8 +72,7 @@ pub struct ClusterConfig {
     pub standby_name: Option<String>,
     /// The time between two heartbeats. A silent node expires after about four intervals.
     pub heartbeat_interval: Duration,
-    /// A connection uses the highest version that is in the ranges of both nodes.
-    protocol_versions: RangeInclusive<u16>,
+    protocol_version: u16,
 }
 
 impl ClusterConfig {
@@ -86,7 +84,7 @@ impl ClusterConfig {
             zone: None,
             standby_name: None,
             heartbeat_interval: Duration::from_secs(5),
-            protocol_versions: PROTOCOL_VERSIONS,
+            protocol_version: PROTOCOL_VERSION,
         }
     }
 }
@@ -129,7 +127,7 @@ impl Cluster {
         transport: Arc<dyn Transport>,
     ) -> Result<Arc<Self>, Error> {
         let rpc_address = transport.get_address();
-        let select_fleet = || Fleet::select_fleet(&store, config.standby_name.clone());
+        let select_fleet = || Fleet::select_fleet(&store, &config);
         let fleet = store.retry_while_congested(Error::is_transient, select_fleet).await?;
         let credentials = store
             .retry_while_congested(Error::is_transient, || {
@@ -148,7 +146,7 @@ impl Cluster {
             rpc_address: rpc_address.into(),
             http_address: config.http_address.into(),
         };
-        let tls = TlsEndpoint::new(credentials, config.protocol_versions)
+        let tls = TlsEndpoint::new(credentials, config.protocol_version)
             .map_err(|error| Error::new(ErrorCode::Internal, format!("cannot configure TLS: {error}")))?;
         let local_id = local.id;
         let heartbeat_directory = format_heartbeat_directory(fleet.name.as_deref());
@@ -255,11 +253,10 @@ impl Cluster {
                 return self.handlers.handle_local(request).await;
             }
             self.call_counter.increment(1);
-            let min_protocol_version = request.get_min_protocol_version();
             let payload = rpc::encode_request(request, &self.environment).await?;
             let reply = self
                 .get_peer(member)
-                .call(&self.connector, &self.tasks, payload, min_protocol_version, timeout, response_timeout)
+                .call(&self.connector, &self.tasks, payload, timeout, response_timeout)
                 .await?;
             rpc::decode_reply::<R>(reply, &self.environment).await
         };

@@ -52,9 +52,6 @@ pub enum Health {
 struct PendingCall {
     reply: oneshot::Sender<Result<Bytes, Error>>,
     response_timeout: Duration,
-    min_protocol_version: u16,
-    /// Present until the protocol version of the connection is known.
-    unsent_payload: Option<Bytes>,
 }
 
 #[derive(Default)]
@@ -64,8 +61,7 @@ struct PeerState {
     wait_duration: Duration,
     /// Present while the task that maintains the connection runs.
     sender: Option<Arc<MessageSender>>,
-    /// Present while a connection is open.
-    protocol_version: Option<u16>,
+    is_connected: bool,
     pending_calls: BTreeMap<u64, PendingCall>,
     last_call_id: u64,
     /// Whether a frame has arrived since the last check.
@@ -127,7 +123,6 @@ impl Peer {
         connector: &Arc<Connector>,
         tasks: &TaskScope,
         payload: Bytes,
-        min_protocol_version: u16,
         call_timeout: Duration,
         min_response_timeout: Duration,
     ) -> Result<Bytes, Error> {
@@ -136,38 +131,25 @@ impl Peer {
             Duration::ZERO => call_timeout / RESPONSE_TIMEOUT_DIVISOR,
             explicit_timeout => explicit_timeout,
         };
-        let (sender, call_id, is_first_call, is_connected, is_monitor_idle) = {
+        let (sender, call_id, is_first_call, is_monitor_idle) = {
             let mut state = self.state.lock();
             if state.health == Health::Suspected && state.wait_duration >= min_response_timeout {
                 return Err(self.create_unreachable_error("it is suspected to have failed"));
             }
-            if let Some(version) = state.protocol_version {
-                self.check_protocol_version(version, min_protocol_version)?;
-            }
-            let is_connected = state.protocol_version.is_some();
-            let unsent_payload = (!is_connected).then(|| payload.clone());
             let is_first_call = state.sender.is_none();
             state.last_call_id += 1;
             let call_id = state.last_call_id;
-            let call = PendingCall { reply, response_timeout, min_protocol_version, unsent_payload };
+            let call = PendingCall { reply, response_timeout };
             state.pending_calls.insert(call_id, call);
             if !std::mem::replace(&mut state.is_unanswered, true) && state.is_monitor_idle {
                 (state.has_received, state.idle_request_time) = (false, Some(Instant::now()));
             }
-            (
-                state.sender.get_or_insert_default().clone(),
-                call_id,
-                is_first_call,
-                is_connected,
-                state.is_monitor_idle,
-            )
+            (state.sender.get_or_insert_default().clone(), call_id, is_first_call, state.is_monitor_idle)
         };
         if is_first_call {
             tasks.spawn(self.clone().maintain_connection(connector.clone()));
         }
-        if is_connected {
-            sender.send(Message { kind: MessageKind::Request, call_id, payload });
-        }
+        sender.send(Message { kind: MessageKind::Request, call_id, payload });
         let cancel_guard = scopeguard::guard((), |()| {
             self.state.lock().pending_calls.remove(&call_id);
             self.wake_monitor();
@@ -203,7 +185,7 @@ impl Peer {
                 // A reconnection sends its requests without waiting one round trip for the authorization.
                 let is_authorized = connector.is_authorized(&self.member);
                 let Stream { mut reader, writer } =
-                    timeout(CONNECTION_TIMEOUT, self.connect(&connector, &sender, is_authorized)).await??;
+                    timeout(CONNECTION_TIMEOUT, self.connect(&connector, is_authorized)).await??;
                 reconnect_delay = MIN_RECONNECT_DELAY;
                 let receive = async {
                     if is_authorized {
@@ -250,40 +232,15 @@ impl Peer {
         }
     }
 
-    /// Opens a session, and queues the waiting requests that its protocol version supports.
-    async fn connect(
-        &self,
-        connector: &Connector,
-        sender: &MessageSender,
-        is_authorized: bool,
-    ) -> io::Result<Stream> {
+    async fn connect(&self, connector: &Connector, is_authorized: bool) -> io::Result<Stream> {
         let mut session = connector.open_session(&self.member).await?;
         if !is_authorized {
             connector.read_authorization(&self.member, &mut session.stream.reader).await?;
         }
         let mut state = self.state.lock();
         self.record_frame(&mut state);
-        state.protocol_version = Some(session.protocol_version);
-        for (call_id, mut call) in std::mem::take(&mut state.pending_calls) {
-            if let Err(error) =
-                self.check_protocol_version(session.protocol_version, call.min_protocol_version)
-            {
-                call.reply.send(Err(error)).ok();
-            } else if let Some(payload) = call.unsent_payload.take() {
-                sender.send(Message { kind: MessageKind::Request, call_id, payload });
-                state.pending_calls.insert(call_id, call);
-            }
-        }
+        state.is_connected = true;
         Ok(session.stream)
-    }
-
-    fn check_protocol_version(&self, version: u16, min_version: u16) -> Result<(), Error> {
-        if version < min_version {
-            let reason =
-                format!("the call needs protocol version {min_version}, and the connection has {version}");
-            return Err(self.create_unreachable_error(&reason));
-        }
-        Ok(())
     }
 
     async fn receive_replies(&self, mut receiver: MessageReceiver) -> io::Result<()> {
@@ -327,7 +284,8 @@ impl Peer {
                 }
                 let mut state = self.state.lock();
                 if !state.awaits_response() {
-                    (state.sender, state.protocol_version) = (None, None);
+                    state.sender = None;
+                    state.is_connected = false;
                     return Ok(());
                 }
                 continue;
@@ -355,12 +313,13 @@ impl Peer {
 
     fn fail_connection(&self, error: &io::Error) {
         let mut state = self.state.lock();
-        if state.protocol_version.is_some() && error.kind() != io::ErrorKind::TimedOut {
+        if state.is_connected && error.kind() != io::ErrorKind::TimedOut {
             state.closed_at = Some(Instant::now());
         }
         self.suspect(&mut state, Duration::MAX, &error.to_string());
         // Requests queued for the failed connection must not reach the next one.
-        (state.sender, state.protocol_version) = (Some(Arc::default()), None);
+        state.sender = Some(Arc::default());
+        state.is_connected = false;
         state.is_unanswered = false;
     }
 

@@ -1,7 +1,6 @@
 //! Typed calls: their serialization, and the table of handlers.
 
 use std::any::Any;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
@@ -17,30 +16,23 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::encoding::{decode_message, encode_message};
 use pagevec_error::{Error, ErrorCode};
 
-/// The protocol versions of this build. Version 1 had no TLS.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 9..=9;
+/// Only nodes with the same protocol version form a cluster.
+pub const PROTOCOL_VERSION: u16 = 9;
 /// The first byte of a reply.
 const SUCCESS_TAG: u8 = 0;
 const ERROR_TAG: u8 = 1;
 
 /// The request of a remote call.
 ///
-/// Requests and replies are MessagePack with field and variant names. A new field needs `#[serde(default)]`, and
-/// older nodes ignore it. If ignoring it would change a result, or for a new method or enum variant, raise the end of
-/// `PROTOCOL_VERSIONS` and implement [`Self::get_min_protocol_version`].
+/// Requests and replies are MessagePack with field and variant names. A release that changes a method or a
+/// message raises `PROTOCOL_VERSION`.
 pub trait Rpc: Serialize + DeserializeOwned + Send + 'static {
     /// Names the call on the wire and in errors. Unique among the calls.
     const METHOD: &'static str;
     /// Whether the request and a successful reply are postcard, which takes less CPU time (see
-    /// `journal/task-handoffs.md`). Any change of their types then needs a new method.
+    /// `journal/task-handoffs.md`).
     const IS_POSITIONAL: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
-
-    /// The lowest protocol version whose nodes handle this request correctly. A call to an older node fails with
-    /// [`ErrorCode::NodeUnreachable`] without being sent.
-    fn get_min_protocol_version(&self) -> u16 {
-        *PROTOCOL_VERSIONS.start()
-    }
 }
 
 type TypedHandler<R> = Arc<dyn Fn(R) -> BoxFuture<'static, Result<<R as Rpc>::Reply, Error>> + Send + Sync>;

@@ -1,7 +1,6 @@
-//! Mutual TLS 1.3 over a [`Stream`], with the protocol version negotiated by ALPN.
+//! Mutual TLS 1.3 over a [`Stream`], with the protocol version checked by ALPN.
 
 use std::io;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
@@ -26,20 +25,18 @@ const WRITE_BUFFER_LIMIT: Option<usize> = Some(2 * MAX_FRAME_BYTES);
 pub struct Session {
     pub stream: Stream,
     pub peer_id: NodeId,
-    /// The highest version that both nodes support.
-    pub protocol_version: u16,
 }
 
 pub struct TlsEndpoint {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
-    protocol_versions: RangeInclusive<u16>,
+    protocol_version: u16,
 }
 
 impl TlsEndpoint {
     pub fn new(
         Credentials { authority, certificate, private_key }: Credentials,
-        protocol_versions: RangeInclusive<u16>,
+        protocol_version: u16,
     ) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
         // Every pair of nodes runs a handshake, so use the cheapest key exchange and cipher suite of TLS 1.3.
         let provider = Arc::new(CryptoProvider {
@@ -58,15 +55,14 @@ impl TlsEndpoint {
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![certificate], private_key)?;
-        // The server selects its first name that the client offers.
-        server.alpn_protocols = protocol_versions.clone().rev().map(format_protocol_name).collect();
+        server.alpn_protocols = vec![format_protocol_name(protocol_version)];
         client.alpn_protocols = server.alpn_protocols.clone();
         // Session tickets are cached by server name, which all nodes share.
         (client.resumption, server.send_tls13_tickets) = (Resumption::disabled(), 0);
-        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), protocol_versions })
+        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), protocol_version })
     }
 
-    /// Fails with [`io::ErrorKind::PermissionDenied`] if the server has another secret or no common version.
+    /// Fails with [`io::ErrorKind::PermissionDenied`] if the server has another secret or protocol version.
     pub async fn connect(&self, stream: Stream) -> io::Result<Session> {
         let name = SERVER_NAME.try_into().expect("SERVER_NAME is a DNS name");
         let stream = self.connector.connect(name, join_halves(stream)).await;
@@ -88,12 +84,12 @@ impl TlsEndpoint {
         let (_, state) = stream.get_ref();
         let certificate = state.peer_certificates().and_then(<[_]>::first);
         let peer_id = compute_node_id(certificate.expect("both verifiers require a certificate"));
-        let protocol_version = (self.protocol_versions.clone())
-            .find(|&version| state.alpn_protocol() == Some(&format_protocol_name(version)))
-            .ok_or_else(|| self.create_version_error())?;
+        if state.alpn_protocol() != Some(&format_protocol_name(self.protocol_version)) {
+            return Err(self.create_version_error());
+        }
         let (reader, writer) = tokio::io::split(stream);
         let stream = Stream { reader: Box::pin(reader), writer: Box::pin(writer) };
-        Ok(Session { stream, peer_id, protocol_version })
+        Ok(Session { stream, peer_id })
     }
 
     fn classify_connect_error(&self, error: io::Error) -> io::Error {
@@ -110,8 +106,7 @@ impl TlsEndpoint {
     }
 
     fn create_version_error(&self) -> io::Error {
-        let (min_version, max_version) = self.protocol_versions.clone().into_inner();
-        let message = format!("the peer supports no protocol version from {min_version} to {max_version}");
+        let message = format!("the peer does not support protocol version {}", self.protocol_version);
         io::Error::new(io::ErrorKind::PermissionDenied, message)
     }
 }

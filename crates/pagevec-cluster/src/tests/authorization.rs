@@ -79,7 +79,7 @@ async fn a_client_with_another_secret_is_rejected() {
         ..load_credentials(&create_second_fixture(&fixture).store).await
     };
     let [server, client] = [server_credentials, client_credentials]
-        .map(|credentials| TlsEndpoint::new(credentials, PROTOCOL_VERSIONS).unwrap());
+        .map(|credentials| TlsEndpoint::new(credentials, PROTOCOL_VERSION).unwrap());
     let transport = fixture.network.bind("peer:1");
     let client_stream = transport.connect("peer:1").await.unwrap();
     let server_stream = transport.accept().await.unwrap();

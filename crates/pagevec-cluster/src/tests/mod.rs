@@ -56,7 +56,8 @@ struct Fixture {
     store: Store,
     role: Role,
     state: MemberState,
-    protocol_versions: RangeInclusive<u16>,
+    protocol_version: u16,
+    standby_name: Option<String>,
     running_handler_count: Arc<AtomicUsize>,
 }
 
@@ -69,7 +70,8 @@ impl Fixture {
             store,
             role: Role::All,
             state: MemberState::Active,
-            protocol_versions: PROTOCOL_VERSIONS,
+            protocol_version: PROTOCOL_VERSION,
+            standby_name: None,
             running_handler_count: Arc::default(),
         }
     }
@@ -81,7 +83,8 @@ impl Fixture {
         transport: Arc<dyn Transport>,
     ) -> Arc<Cluster> {
         let mut config = ClusterConfig::new(self.role, 1 << 30, format!("{name}:80"));
-        config.protocol_versions = self.protocol_versions.clone();
+        config.protocol_version = self.protocol_version;
+        config.standby_name = self.standby_name.clone();
         let cluster =
             Cluster::start(config, store.clone(), store.get_environment().clone(), transport).await.unwrap();
         let running_handler_count = self.running_handler_count.clone();

@@ -1,114 +1,56 @@
-//! Nodes of different releases in one cluster.
+//! Nodes of different releases on one bucket.
 
 use super::*;
 
-const CURRENT_VERSION: u16 = *PROTOCOL_VERSIONS.start();
-const NEXT_VERSION: u16 = CURRENT_VERSION + 1;
-
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-struct OldRow {
-    id: u64,
-}
-
-/// `weight` comes first, so that a positional encoding would misread `id`.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-struct NewRow {
-    #[serde(default)]
-    weight: u64,
-    id: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-struct OldRequest {
-    rows: Vec<OldRow>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct NewRequest {
-    /// A node that ignored this field would return a wrong result.
-    #[serde(default)]
-    excluded_id: Option<u64>,
-    rows: Vec<NewRow>,
-}
-
-impl Rpc for OldRequest {
-    const METHOD: &'static str = "test.filter_rows";
-    type Reply = Vec<OldRow>;
-}
-
-impl Rpc for NewRequest {
-    const METHOD: &'static str = OldRequest::METHOD;
-    type Reply = Vec<NewRow>;
-
-    fn get_min_protocol_version(&self) -> u16 {
-        if self.excluded_id.is_some() { NEXT_VERSION } else { CURRENT_VERSION }
-    }
-}
-
-async fn start_nodes_with_versions(ranges: &[RangeInclusive<u16>]) -> (Fixture, Vec<Arc<Cluster>>) {
-    let (mut fixture, mut nodes) = (Fixture::new(), Vec::new());
-    for (index, range) in ranges.iter().enumerate() {
-        fixture.protocol_versions = range.clone();
-        let node = fixture.start_node(&format!("peer{index}")).await;
-        if *range.end() == CURRENT_VERSION {
-            node.register(async |request: OldRequest| Ok(request.rows));
-        } else {
-            node.register(async |NewRequest { excluded_id, rows }| {
-                Ok(rows.into_iter().filter(|row| Some(row.id) != excluded_id).collect())
-            });
-        }
-        nodes.push(node);
-    }
-    (fixture, nodes)
-}
-
-fn create_new_request(excluded_id: Option<u64>) -> NewRequest {
-    NewRequest { excluded_id, rows: vec![NewRow { weight: 9, id: 4 }] }
-}
-
 #[tokio::test(start_paused = true)]
-async fn two_protocol_versions_share_a_cluster() {
-    let ranges = [NEXT_VERSION, CURRENT_VERSION, NEXT_VERSION].map(|version| CURRENT_VERSION..=version);
-    let (_fixture, nodes) = start_nodes_with_versions(&ranges).await;
-    assert_one_cluster(&nodes).await;
-    let (old_member, new_member) = (nodes[1].get_local_member(), nodes[2].get_local_member());
-    let reply = nodes[1].call(&new_member, OldRequest { rows: vec![OldRow { id: 5 }] }, TIMEOUT).await;
-    assert_eq!(reply.unwrap(), [OldRow { id: 5 }]);
-    // On a new connection, the first call is queued before the version is known.
-    for is_new_connection in [false, true] {
-        if is_new_connection {
-            nodes[0].peers.write().clear();
-        }
-        let call = |member, excluded_id| nodes[0].call(member, create_new_request(excluded_id), TIMEOUT);
-        let error = call(&old_member, Some(4)).await.unwrap_err();
-        let expected =
-            format!("needs protocol version {NEXT_VERSION}, and the connection has {CURRENT_VERSION}");
-        assert!(error.message.contains(&expected), "{error}");
-        assert_eq!(call(&new_member, Some(4)).await.unwrap(), []);
-        assert_eq!(call(&old_member, None).await.unwrap(), [NewRow { weight: 0, id: 4 }]);
-        assert_eq!(call(&new_member, None).await.unwrap(), [NewRow { weight: 9, id: 4 }]);
+async fn a_node_with_another_protocol_version_is_not_a_member() {
+    let mut fixture = Fixture::new();
+    let mut nodes = Vec::new();
+    for version in [PROTOCOL_VERSION - 1, PROTOCOL_VERSION, PROTOCOL_VERSION] {
+        fixture.protocol_version = version;
+        nodes.push(fixture.start_node(&format!("peer{}", nodes.len())).await);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_node_without_a_common_protocol_version_is_not_a_member() {
-    let (old_version, previous_version) = (CURRENT_VERSION - 2, CURRENT_VERSION - 1);
-    let ranges =
-        [old_version..=old_version, previous_version..=CURRENT_VERSION, CURRENT_VERSION..=NEXT_VERSION];
-    let (_fixture, nodes) = start_nodes_with_versions(&ranges).await;
     assert_one_cluster(&nodes[1..]).await;
     sleep(Duration::from_secs(1)).await;
     let error = call_echo(&nodes[1], &nodes[0]).await.unwrap_err();
-    let expected = format!("no protocol version from {previous_version} to {CURRENT_VERSION}");
+    let expected = format!("does not support protocol version {PROTOCOL_VERSION}");
     assert!(error.message.contains(&expected), "{error}");
     sleep(EXPIRY_DELAY).await;
     assert_one_cluster(&nodes[1..]).await;
 }
 
 #[tokio::test(start_paused = true)]
+async fn promotion_of_a_later_protocol_version_excludes_the_earlier_one() {
+    let mut fixture = Fixture::new();
+    let old_nodes = fixture.start_nodes(2).await;
+    fixture.protocol_version = PROTOCOL_VERSION + 1;
+    fixture.standby_name = Some("next".into());
+    let new_nodes = [fixture.start_node("new0").await, fixture.start_node("new1").await];
+    sleep(EXPIRY_DELAY).await;
+    assert_one_cluster(&old_nodes).await;
+    assert_one_cluster(&new_nodes).await;
+    assert!(new_nodes.iter().all(|node| node.is_standby()));
+
+    new_nodes[0].activate_fleet().await.unwrap();
+    assert_eq!(new_nodes[1].get_promotion_number(), Ok(1));
+    assert_eq!(old_nodes[0].confirm_promotion_number().await.unwrap_err().code, ErrorCode::Standby);
+    assert_eq!(old_nodes[0].activate_fleet().await.unwrap_err().code, ErrorCode::UnsupportedFormat);
+    let config = ClusterConfig::new(Role::All, 1 << 30, "old:80".into());
+    let environment = fixture.store.get_environment().clone();
+    let start = Cluster::start(config, fixture.store.clone(), environment, fixture.network.bind("old:1"));
+    assert_eq!(start.await.err().map(|error| error.code), Some(ErrorCode::UnsupportedFormat));
+
+    let rescans = new_nodes[1].subscribe_to_rescans();
+    request_rescan(&fixture.store).await.unwrap();
+    sleep(EXPIRY_DELAY).await;
+    assert!(rescans.has_changed().unwrap());
+}
+
+#[tokio::test(start_paused = true)]
 async fn heartbeats_can_gain_fields_and_those_of_format_1_are_ignored() {
     for (format_version, expected_member_count) in [(1_u8, 1), (2, 2)] {
-        let (fixture, nodes) = start_nodes_with_versions(&[PROTOCOL_VERSIONS]).await;
+        let fixture = Fixture::new();
+        let nodes = fixture.start_nodes(1).await;
         let member = Member { id: NodeId(7), slot: 7, ..nodes[0].get_local_member() };
         let record = postcard::to_allocvec(&(format_version, member, "new field")).unwrap();
         fixture
