@@ -1328,6 +1328,6 @@ components:
                   is_purge_pending: {type: boolean}
                   is_purge_blocked: {type: boolean}
         failed_namespaces: {type: array, items: {$ref: "#/components/schemas/ListedNamespace"}}
-        fleet: {type: [string, "null"], description: The NAME of --standby. The first fleet of a bucket has none}
+        fleet: {type: [string, "null"], description: The value of --fleet-name. The first fleet of a bucket has none}
         is_standby: {type: boolean, description: Whether the fleet only reads}
         next_cursor: {type: string}

@@ -24,7 +24,7 @@ namespaces to warm, and the cache of the head scan. A check in each would miss t
 
 **A fleet has a name, and the record names the active one.** A plain flag cannot tell a promoted node that restarts from the first node of
 the next standby. The name defaults to the release. The protocol version was the other candidate, but a standby of a patch release
-would then have joined the active fleet as a writer.
+would then have joined the active fleet as a writer. The name was first the optional value of `--standby`, which made `PAGEVEC_STANDBY=false` a standby.
 
 **Writes do not wait for the pass over the heads.** The first design fenced all heads and then enabled writes. With the test store's 20 to 80 ms
 and a busy machine, 272 namespaces take 12 to 17 s, so a few hundred would exceed the 15 s that writes may pause. Now the record is swapped first, and

@@ -75,6 +75,17 @@ impl Fleet {
     pub async fn select_fleet(store: &Store, config: &ClusterConfig) -> Result<Self> {
         let (record, _) = PromotionRecord::read(store).await?;
         record.check_protocol_version(config.protocol_version)?;
+        if let Some(name) = &config.standby_name
+            && record.fleet_name.as_ref() == Some(name)
+            && record.protocol_version != config.protocol_version
+        {
+            let message = format!(
+                "the fleet {name:?} is active and has protocol version {}, so a standby with version {} needs another \
+                 --fleet-name",
+                record.protocol_version, config.protocol_version
+            );
+            return Err(Error::new(ErrorCode::InvalidInput, message));
+        }
         let name = config.standby_name.clone().or(record.fleet_name.clone());
         let fleet = Self {
             name,

@@ -35,10 +35,21 @@ async fn promotion_of_a_later_protocol_version_excludes_the_earlier_one() {
     assert_eq!(new_nodes[1].get_promotion_number(), Ok(1));
     assert_eq!(old_nodes[0].confirm_promotion_number().await.unwrap_err().code, ErrorCode::Standby);
     assert_eq!(old_nodes[0].activate_fleet().await.unwrap_err().code, ErrorCode::UnsupportedFormat);
-    let config = ClusterConfig::new(Role::All, 1 << 30, "old:80".into());
-    let environment = fixture.store.get_environment().clone();
-    let start = Cluster::start(config, fixture.store.clone(), environment, fixture.network.bind("old:1"));
-    assert_eq!(start.await.err().map(|error| error.code), Some(ErrorCode::UnsupportedFormat));
+    // A later release must not become active because it has reused the name.
+    for (protocol_version, standby_name, expected_code) in [
+        (PROTOCOL_VERSION, None, ErrorCode::UnsupportedFormat),
+        (PROTOCOL_VERSION + 2, fixture.standby_name.clone(), ErrorCode::InvalidInput),
+    ] {
+        let config = ClusterConfig {
+            protocol_version,
+            standby_name,
+            ..ClusterConfig::new(Role::All, 1 << 30, "other:80".into())
+        };
+        let environment = fixture.store.get_environment().clone();
+        let start =
+            Cluster::start(config, fixture.store.clone(), environment, fixture.network.bind("other:1"));
+        assert_eq!(start.await.err().map(|error| error.code), Some(expected_code));
+    }
 
     let rescans = new_nodes[1].subscribe_to_rescans();
     request_rescan(&fixture.store).await.unwrap();

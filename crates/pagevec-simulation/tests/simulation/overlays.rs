@@ -83,6 +83,8 @@ fn compaction_keeps_the_patches_that_are_flushed_while_it_runs() {
         upsert_rows(&simulation, 0, 20..21).await;
         flush_patch(&simulation, [0], NEW_GROUP).await;
         assert_eq!(count_publications(&simulation, PublicationKind::Compaction), 0);
+        // The leader records the patches of a flush only when the reply to its commit arrives.
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
         drop(upload);
         simulation.wait_until_settled(NAME).await;
         assert_eq!(simulation.get_event_count("compaction with late patches"), 1);

@@ -5,7 +5,6 @@ use std::num::NonZeroUsize;
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use clap::builder::NonEmptyStringValueParser;
 use humantime::Duration;
 use pagevec_cluster::Role;
 use pagevec_node::{IndexerConfig, Limits, NodeConfig, ProcessUsage};
@@ -39,10 +38,12 @@ pub struct ServeArguments {
     /// Failure domain of the node, such as its availability zone. The replicas of a segment avoid a common one
     #[arg(long, env = "PAGEVEC_ZONE", value_name = "NAME", value_parser = parse_zone)]
     zone: Option<String>,
-    /// Join a second fleet, which only reads until `pagevec promote`. Nodes with the same NAME form one [default: the release]
-    #[arg(long, env = "PAGEVEC_STANDBY", value_name = "NAME", num_args = 0..=1)]
-    #[arg(default_missing_value = env!("CARGO_PKG_VERSION"), value_parser = NonEmptyStringValueParser::new())]
-    standby: Option<String>,
+    /// Join a second fleet on the bucket, which only reads until `pagevec promote`
+    #[arg(long, env = "PAGEVEC_STANDBY")]
+    standby: bool,
+    /// With --standby, the nodes that have the same name form one fleet [default: the release]
+    #[arg(long, env = "PAGEVEC_FLEET_NAME", value_name = "NAME", requires = "standby")]
+    fleet_name: Option<String>,
     /// Exit at the end of stdin, so that the node does not outlive its parent
     #[arg(long, hide = true)]
     pub exit_with_stdin: bool,
@@ -221,7 +222,8 @@ impl ServeArguments {
         let memory_bytes = self.memory.map_or(available_bytes / 2, |size| size.as_u64());
         let mut config = NodeConfig::new(role, memory_bytes, http_address);
         config.cluster.zone.clone_from(&self.zone);
-        config.cluster.standby_name.clone_from(&self.standby);
+        let fleet_name = self.fleet_name.as_deref().unwrap_or(env!("CARGO_PKG_VERSION"));
+        config.cluster.standby_name = self.standby.then(|| fleet_name.to_owned());
         let (pool, spare_bytes) =
             (&mut config.segments.memory_pool, available_bytes.saturating_sub(memory_bytes));
         let default_bytes = (spare_bytes / 2).clamp(MIN_DEFAULT_REQUEST_BYTES, pool.min_bytes);
