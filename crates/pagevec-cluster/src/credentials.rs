@@ -28,16 +28,22 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// With `is_standby`, it leaves the stored secret as it is.
-    pub async fn load(store: &Store, environment: &Environment, is_standby: bool) -> Result<Self, Error> {
-        let secret = match is_standby {
-            true => read_secret(store).await?.map(|stored| stored.secret).ok_or_else(|| {
+    /// `stored` is the result of [`read_secret`]. With `is_standby`, the object stays as it is.
+    pub async fn load(
+        store: &Store,
+        environment: &Environment,
+        stored: Option<StoredSecret>,
+        is_standby: bool,
+    ) -> Result<Self, Error> {
+        let secret = match (is_standby, stored) {
+            (true, Some(stored)) => stored.secret,
+            (true, None) => {
                 let message = format!(
                     "the store has no {SECRET_KEY}, so it has no fleet to replace: start without --standby"
                 );
-                Error::new(ErrorCode::InvalidInput, message)
-            })?,
-            false => store_secret(store, environment).await?,
+                return Err(Error::new(ErrorCode::InvalidInput, message));
+            }
+            (false, stored) => store_secret(store, environment, stored).await?,
         };
         Self::issue(&secret, &generate_seed(environment)).map_err(|error| {
             Error::new(ErrorCode::Internal, format!("cannot issue the node certificate: {error}"))
@@ -64,13 +70,13 @@ pub fn compute_node_id(certificate: &CertificateDer<'_>) -> NodeId {
     NodeId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
 }
 
-struct StoredSecret {
+pub struct StoredSecret {
     secret: Seed,
     has_current_format: bool,
     object_version: ObjectVersion,
 }
 
-async fn read_secret(store: &Store) -> Result<Option<StoredSecret>, StoreError> {
+pub async fn read_secret(store: &Store) -> Result<Option<StoredSecret>, StoreError> {
     retry_on_corruption(StoreError::is_corrupt, || async {
         let Some((bytes, object_version)) = store.get(SECRET_KEY, Priority::Background).await? else {
             return Ok(None);
@@ -87,10 +93,14 @@ async fn read_secret(store: &Store) -> Result<Option<StoredSecret>, StoreError> 
 
 /// Returns the cluster secret, which it creates for the first node. A secret in an earlier format is rewritten in
 /// the current one, so that nodes of earlier formats no longer start on this bucket.
-pub async fn store_secret(store: &Store, environment: &Environment) -> Result<Seed, Error> {
+pub async fn store_secret(
+    store: &Store,
+    environment: &Environment,
+    mut stored: Option<StoredSecret>,
+) -> Result<Seed, Error> {
     let mut failure = String::new();
     for _ in 0..SECRET_ATTEMPT_COUNT {
-        let (secret, version) = match read_secret(store).await? {
+        let (secret, version) = match stored {
             Some(stored) if stored.has_current_format => return Ok(stored.secret),
             Some(stored) => (stored.secret, Some(stored.object_version)),
             None => (generate_seed(environment), None),
@@ -102,6 +112,7 @@ pub async fn store_secret(store: &Store, environment: &Environment) -> Result<Se
             SwapOutcome::Conflict => "the conditional write conflicted".to_owned(),
             SwapOutcome::Refused(error) | SwapOutcome::Unknown(error) => error.to_string(),
         };
+        stored = read_secret(store).await?;
     }
     let message = format!("could not write {SECRET_KEY} in {SECRET_ATTEMPT_COUNT} attempts: {failure}");
     Err(Error::new(ErrorCode::StoreUnavailable, message))

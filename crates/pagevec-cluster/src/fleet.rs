@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::credentials::store_secret;
+use crate::credentials::{read_secret, store_secret};
 use crate::{Cluster, ClusterConfig, Rpc};
 
 const RECORD_KEY: &str = "cluster/promotion";
@@ -165,7 +165,7 @@ impl Cluster {
     pub async fn activate_fleet(self: &Arc<Self>) -> Result<()> {
         self.fleet.observe_record(self.store_promotion_record().await?);
         self.broadcast(self.get_members().to_vec(), RefreshPromotion, REFRESH_TIMEOUT).await;
-        store_secret(&self.store, &self.environment).await.map(drop)
+        store_secret(&self.store, &self.environment, read_secret(&self.store).await?).await.map(drop)
     }
 
     async fn store_promotion_record(&self) -> Result<PromotionRecord> {

@@ -37,7 +37,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::credentials::{Credentials, compute_node_id};
+use self::credentials::{Credentials, compute_node_id, read_secret};
 use self::fleet::{Fleet, format_heartbeat_directory};
 #[cfg(feature = "test-support")]
 pub use self::frames::MessageReceiver;
@@ -127,13 +127,13 @@ impl Cluster {
         transport: Arc<dyn Transport>,
     ) -> Result<Arc<Self>, Error> {
         let rpc_address = transport.get_address();
-        let select_fleet = || Fleet::select_fleet(&store, &config);
-        let fleet = store.retry_while_congested(Error::is_transient, select_fleet).await?;
-        let credentials = store
-            .retry_while_congested(Error::is_transient, || {
-                Credentials::load(&store, &environment, fleet.is_standby())
-            })
-            .await?;
+        let load_identity = || async {
+            let (secret, fleet) = futures::join!(read_secret(&store), Fleet::select_fleet(&store, &config));
+            let fleet = fleet?;
+            let credentials = Credentials::load(&store, &environment, secret?, fleet.is_standby()).await?;
+            Ok((fleet, credentials))
+        };
+        let (fleet, credentials) = store.retry_while_congested(Error::is_transient, load_identity).await?;
         let authority_hash = blake3::hash(&credentials.authority);
         let local = Member {
             id: compute_node_id(&credentials.certificate),

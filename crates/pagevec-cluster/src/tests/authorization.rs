@@ -72,7 +72,7 @@ async fn a_server_with_another_secret_is_rejected() {
 async fn a_client_with_another_secret_is_rejected() {
     let fixture = Fixture::new();
     let load_credentials =
-        async |store: &Store| Credentials::load(store, store.get_environment(), false).await.unwrap();
+        async |store: &Store| Credentials::load(store, store.get_environment(), None, false).await.unwrap();
     let server_credentials = load_credentials(&fixture.store).await;
     let client_credentials = Credentials {
         authority: server_credentials.authority.clone(),
