@@ -17,3 +17,4 @@ That is partial: one of them still gains only 16%. An experiment that reset the 
 **Test.** `the_segments_of_hot_topics_gain_replicas_without_reloading_the_index` keeps its limits, and also passes without the fix on its seed. A further limit of 1.6 was
 dropped, since the ranges with and without the fix overlap. `one_rebalancing_spreads_hot_topics_on_every_seed` requires the 20% and at most 1.5. It was an expected failure, and
 began to pass for an unknown reason, with 1.38 to 1.497. That margin shows no fix, so the known issue stays.
+A build whose nodes started 50 ms later, because of one more store read, had 1.38 to 1.66, and failed on four of the eight seeds.
