@@ -49,6 +49,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Text indexes](text-indexes.md)
 - [Keyword ranking](keyword-ranking.md)
 - [Reading the partitioned layout](partitioned-reads.md)
+- [Cursors](cursors.md)
 
 ## Admission and memory
 
@@ -57,6 +58,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Isolation between clients](client-isolation.md)
 - [One memory pool, by decoded size](memory-pool.md)
 - [One client cannot take the fleet](fair-scheduling.md)
+- [One throttled prefix](hot-prefixes.md)
 
 ## CPU time
 
@@ -112,6 +114,8 @@ An entry describes the code of its time, and its decision is current unless mark
 - [The machine time of an import](import-time.md)
 - [Imports are identified by their content](import-receipts.md)
 - [Spaces and number notations in CSV](csv-spaces.md)
+- [Changes between versions, and exports of a filter](changes-between-versions.md)
+- [Backups and restores](backups.md)
 
 ## Placement
 
@@ -132,6 +136,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Calls between nodes](transport.md)
 - [Messages that can gain fields](wire-format.md)
 - [Mutual TLS, and copies of the bucket](mutual-tls.md)
+- [Standby fleets](standby-fleets.md)
 
 ## Stores, clients and operations
 
@@ -141,6 +146,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Stock clients](stock-clients.md)
 - [Metrics and warnings for the promises](monitoring.md)
 - [Audit lines](audit-lines.md)
+- [Keys with actions and filters, and audit records](keys-and-audit.md)
 
 ## Stored format and code structure
 
@@ -186,4 +192,3 @@ An entry describes the code of its time, and its decision is current unless mark
 |---|---|
 | `row-index`, `wide-inline-subqueries` (in commit `989cdaef`) | Rejected in [filter-matches.md](filter-matches.md) and [centroid-ranking.md](centroid-ranking.md) |
 | `filtered-search-restart` | A rejected design of the [filtered search](filtered-search.md) |
-| `single-protocol` | Removes the support for mixed protocols. With it, `paused_head_readers_and_a_paused_committer_add_few_head_reads` fails for an unknown reason |
