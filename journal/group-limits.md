@@ -73,7 +73,8 @@ On 80,000 real embeddings of 768 dimensions, a document is the set of rows neare
 | Page 5 by `cursor` | 74.7, 12.5, 1.000 | 52.7, 7.7, 0.988 |
 | Page 5 by `offset` | 358, 81.9, 1.000 | 113, 8.5, 0.961 |
 
-The ten best documents of the matter take 5.6 reads. The price is recall, which falls to that of a search without groups.
+On 80 other queries of each kind, no recall differed by more than 0.003, but page 5 by `cursor` of short queries took 68 reads and 1.04 rounds.
+The ten best documents of the matter take 5.7 reads. The price is recall, which falls to that of a search without groups.
 
 | Tried | Result |
 |---|---|
