@@ -134,6 +134,11 @@ fn draw_condition(random: &mut StdRng) -> (Json, Predicate) {
 
 type RowPredicate = Box<dyn Fn(u64, &Document) -> bool>;
 
+fn draw_text_filter(random: &mut StdRng) -> (Json, RowPredicate) {
+    let (json, predicate) = draw_condition(random);
+    (json, Box::new(move |_, document| predicate(document)))
+}
+
 /// Draws a tree of up to `depth` levels, whose leaves also include a range of ids.
 fn draw_filter(random: &mut StdRng, depth: u32) -> (Json, RowPredicate) {
     let kind = random.random_range(0..if depth == 0 { 4 } else { 9 });
@@ -142,8 +147,7 @@ fn draw_filter(random: &mut StdRng, depth: u32) -> (Json, RowPredicate) {
         return (json!(["id", "Gte", min_id]), Box::new(move |id, _| id >= min_id));
     }
     if kind < 4 {
-        let (json, predicate) = draw_condition(random);
-        return (json, Box::new(move |_, document| predicate(document)));
+        return draw_text_filter(random);
     }
     let (left_json, left) = draw_filter(random, depth - 1);
     let (right_json, right) = draw_filter(random, depth - 1);
@@ -164,13 +168,11 @@ fn draw_filter(random: &mut StdRng, depth: u32) -> (Json, RowPredicate) {
 fn indexes_return_exactly_the_rows_of_the_model() {
     let random = &mut StdRng::seed_from_u64(1);
     let Corpus { schema, documents, index } = Corpus::generate(random);
-    let mut selective_count = 0;
-    for depth in [0; 160].into_iter().chain([3; 120]) {
-        let (json, predicate) = draw_filter(random, depth);
+    let check_filter = |(json, predicate): (Json, RowPredicate)| {
         let filter = Some(conform_filter(&schema, &json).unwrap());
         let expected_ids =
             Vec::from_iter((0..ROW_COUNT).filter(|&id| predicate(id, &documents[id as usize])));
-        selective_count += usize::from((1..1000).contains(&expected_ids.len()));
+        let match_count = expected_ids.len();
 
         let reply = index.select(&SelectQuery { filter: filter.clone(), mode: SelectMode::Count }).unwrap();
         assert_eq!(reply.count as usize, expected_ids.partition_point(|&id| id < RUN_ROW_COUNT), "{json}");
@@ -183,8 +185,15 @@ fn indexes_return_exactly_the_rows_of_the_model() {
         let hits = index.search(request, DEFAULT_EFFORT).unwrap().hits;
         let ids = IdSet::new(hits.into_iter().map(|hit| hit.id).collect());
         assert_eq!(ids.get_ids(), Vec::from_iter(expected_ids.into_iter().map(RowId::from)), "{json}");
-    }
-    assert!(selective_count > 40, "{selective_count}");
+        match_count
+    };
+    let count_selective = |filters: Vec<_>| {
+        filters.into_iter().map(check_filter).filter(|match_count| (1..1000).contains(match_count)).count()
+    };
+    let condition_count = count_selective((0..120).map(|_| draw_text_filter(random)).collect());
+    assert!(condition_count > 40, "{condition_count} of 120 conditions are selective");
+    let tree_count = count_selective((0..120).map(|_| draw_filter(random, 3)).collect());
+    assert!(tree_count > 40, "{tree_count} of 120 trees are selective");
 }
 
 #[test]

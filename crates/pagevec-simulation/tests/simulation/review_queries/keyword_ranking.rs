@@ -144,8 +144,8 @@ async fn check_random_searches(seed: u64, create_id: fn(u64) -> RowId, is_partit
             let mut patch = Patch::default();
             let values = draw_texts(random, number % 2);
             // An unindexed patch of the partition key makes a search read the global layout.
-            let names =
-                ["title", "body", "notes", "document"].into_iter().chain((round > 0).then_some("matter"));
+            let patched_key = (round > 0 || !is_partition_key).then_some("matter");
+            let names = ["title", "body", "notes", "document"].into_iter().chain(patched_key);
             for name in names.filter(|_| random.draw_bool(0.4)) {
                 patch.set_attribute(name, values.get(name).cloned());
             }
