@@ -1,5 +1,7 @@
 """Compares one successful read with one snapshot."""
 
+import itertools
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -25,6 +27,8 @@ def classify_read(event: Event) -> str:
     request = event.request
     if event.kind == "export":
         return "export of changes" if "since" in request else "selective export" if request else "export"
+    if "rerank_by" in request:
+        return "rank fusion"
     if "aggregate_by" in request:
         return "group count" if "group_by" in request else "count"
     rank_by = request.get("rank_by", ["id"])
@@ -109,13 +113,85 @@ def check_scores(
     return Verdict(None if is_best else f"rows {[row['id'] for row in rows]} differ from {expected_ids}")
 
 
-def check_answer(table: RowTable, snapshot: np.ndarray, event: Event) -> Verdict:
+def select_counted_rows(
+    table: RowTable, snapshot: np.ndarray, query: Json, has_partition_key: bool
+) -> np.ndarray:
+    """Returns the rows that the statistics of the keyword search `query` cover."""
+    matters = find_required_matters(query["filters"]) if has_partition_key and "filters" in query else None
+    return table.select_rows(snapshot, None if matters is None else ["matter", "In", matters])
+
+
+def list_possible_rankings(
+    table: RowTable, snapshot: np.ndarray, query: Json, has_partition_key: bool
+) -> list[np.ndarray]:
+    """Returns the table indexes that answer the exact `query`, for each order that rounding permits."""
+    matches, rank_by = table.select_rows(snapshot, query.get("filters")), query["rank_by"]
+    if is_keyword_ranking(rank_by):
+        counted = select_counted_rows(table, snapshot, query, has_partition_key)
+        scores = table.compute_scores(rank_by, counted, matches)
+        matches = matches[scores > 0]
+        keys = -scores[scores > 0]
+        tolerances = -SCORE_TOLERANCE * keys
+    elif rank_by[0] == "vector":
+        keys = table.compute_distances(rank_by[2], matches)
+        tolerances = 2 * DISTANCE_TOLERANCE * np.maximum(1, keys)
+    else:
+        keys = np.argsort(order_rows(table, matches, rank_by))
+        tolerances = np.zeros(len(matches))
+    offset = query.get("offset", 0)
+    end = offset + query["top_k"]
+    values, first_indexes, ranks = np.unique(keys, return_index=True, return_inverse=True)
+    is_near_tie = np.diff(values) <= tolerances[first_indexes[1:]]
+    reachable_count = np.searchsorted(np.cumsum(np.bincount(ranks)), end) + 1
+    tied_ranks = np.flatnonzero(is_near_tie[:reachable_count])
+    rankings = []
+    # Rounding can keep, close or reverse the gap between two nearly tied values.
+    for shifts in itertools.product([0, 1, 1.5], repeat=len(tied_ranks)):
+        rounded_ranks = np.arange(len(values), dtype=float)
+        rounded_ranks[tied_ranks] += shifts
+        rankings.append(matches[np.argsort(rounded_ranks[ranks], kind="stable")[offset:end]])
+    return rankings
+
+
+def fuse_rankings(table: RowTable, request: Json, rankings: Iterable[np.ndarray]) -> list[Json]:
+    """Returns the rows of the response to `request`, whose queries have the table indexes `rankings`."""
+    queries, options = request["queries"], [*request["rerank_by"], {}][1]
+    rows: dict[int, Json] = {}
+    for query, weight, ranking in zip(
+        queries, options.get("weights", [1] * len(queries)), rankings, strict=True
+    ):
+        for rank, index in enumerate(ranking.tolist(), 1):
+            row = rows.setdefault(index, {"$dist": 0})
+            row["$dist"] += weight / (options.get("rank_constant", 60) + rank)
+            row |= {name: table.rows[index][name] for name in ["id", *query.get("include_attributes", [])]}
+    fused = sorted(map(round_score, rows.values()), key=lambda row: (-row["$dist"], row["id"]))
+    return fused[request.get("offset", 0) :][: request.get("limit")]
+
+
+def round_score(row: Json) -> Json:
+    return row | {"$dist": float(np.float32(row["$dist"]))}
+
+
+def check_fusion(table: RowTable, snapshot: np.ndarray, event: Event, has_partition_key: bool) -> Verdict:
+    request, rows = event.request, list(map(round_score, event.response["rows"]))
+    rankings = [
+        list_possible_rankings(table, snapshot, query, has_partition_key) for query in request["queries"]
+    ]
+    answers = [fuse_rankings(table, request, choice) for choice in itertools.product(*rankings)]
+    return Verdict(None if rows in answers else f"rows {rows[:20]} differ from {answers[0][:20]}")
+
+
+def check_answer(
+    table: RowTable, snapshot: np.ndarray, event: Event, has_partition_key: bool = False
+) -> Verdict:
     request, read_type = event.request, classify_read(event)
     if event.key_filter is not None:
         # The key must get the answer of a namespace that has no other row.
         snapshot = np.where(
             np.isin(snapshot, table.select_rows(snapshot, event.key_filter)), snapshot, ABSENT
         )
+    if read_type == "rank fusion":
+        return check_fusion(table, snapshot, event, has_partition_key)
     matches = table.select_rows(snapshot, request.get("filters"))
     if read_type == "count":
         count = event.response["aggregations"]["count"]
@@ -148,11 +224,6 @@ def check_answer(table: RowTable, snapshot: np.ndarray, event: Event) -> Verdict
         if mismatch := find_field_mismatch(event, row, table.rows[index]):
             return Verdict(mismatch)
     if read_type == "keyword search":
-        matters = find_required_matters(request["filters"]) if "filters" in request else None
-        for has_key in table.partition_key_states:
-            key_filter = ["matter", "In", matters] if has_key and matters is not None else None
-            verdict = check_scores(table, table.select_rows(snapshot, key_filter), event, matches, positions)
-            if verdict.mismatch is None:
-                break
-        return verdict
+        counted = select_counted_rows(table, snapshot, request, has_partition_key)
+        return check_scores(table, counted, event, matches, positions)
     return check_ranking(table, event, matches, positions) if "search" in read_type else Verdict()

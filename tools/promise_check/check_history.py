@@ -31,6 +31,8 @@ REQUIRED_COUNTS = [
     "checked: search with max_distance",
     "checked: search with cursor",
     "checked: multi-query",
+    "checked: keyword search",
+    "checked: rank fusion",
     "checked: eventual query",
     "checked: filtered key",
     "checked: export",

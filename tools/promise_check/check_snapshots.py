@@ -8,6 +8,7 @@ reported version. Each read removes the snapshots that it contradicts. A read th
 import math
 from collections import defaultdict
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,7 +16,7 @@ from .check_answer import check_answer, classify_read
 from .check_responses import READ_KINDS, VersionTimeline
 from .history import Event
 from .model import RowTable
-from .mutation import apply_mutation
+from .mutation import apply_mutation, has_key_after
 from .report import Report
 
 MAX_CANDIDATE_COUNT = 20000
@@ -36,8 +37,16 @@ class Mutation:
         return self.event.kind == "write" and self.event.status == 200
 
 
-# The bytes of a snapshot, and the mutations that may have taken effect by now but have not.
-Candidate = tuple[bytes, frozenset[Mutation]]
+class Content(NamedTuple):
+    snapshot_bytes: bytes
+    has_partition_key: bool = False
+
+    def get_snapshot(self) -> np.ndarray:
+        return np.frombuffer(self.snapshot_bytes, dtype=np.int32)
+
+
+# The content of a version, and the mutations that may have taken effect by now but have not.
+Candidate = tuple[Content, frozenset[Mutation]]
 
 
 def collect_mutations(events: list[Event], timeline: VersionTimeline) -> list[Mutation]:
@@ -76,13 +85,13 @@ def advance_candidates(
         for mutation in pending:
             if is_blocked(mutation, pending):
                 continue
-            snapshot = apply_mutation(
-                table, np.frombuffer(content, dtype=np.int32), mutation.event, checks_ids
+            snapshot = apply_mutation(table, content.get_snapshot(), mutation.event, checks_ids)
+            if snapshot is None:
+                continue
+            next_content = Content(
+                snapshot.tobytes(), has_key_after(content.has_partition_key, mutation.event)
             )
-            if (
-                snapshot is not None
-                and (successor := (snapshot.tobytes(), pending - {mutation})) not in visited
-            ):
+            if (successor := (next_content, pending - {mutation})) not in visited:
                 visited.add(successor)
                 stack.append(successor)
         if len(visited) > MAX_CANDIDATE_COUNT:
@@ -111,7 +120,7 @@ def check_snapshots(
     reads: dict[int, list[Event]] = defaultdict(list)
     for event, version in timeline.reports:
         reads[version] += [event] if event.kind in READ_KINDS else []
-    candidates: set[Candidate] = {(table.create_empty_snapshot().tobytes(), frozenset())}
+    candidates: set[Candidate] = {(Content(table.create_empty_snapshot().tobytes()), frozenset())}
     recalls = []
     for version in sorted(reads):
         started = []
@@ -130,7 +139,7 @@ def check_snapshots(
             break
         for event in reads[version]:
             verdicts = {
-                content: check_answer(table, np.frombuffer(content, dtype=np.int32), event)
+                content: check_answer(table, content.get_snapshot(), event, content.has_partition_key)
                 for content in {content for content, _ in candidates}
             }
             report.counts[f"checked: {classify_read(event)}"] += 1

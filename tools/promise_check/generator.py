@@ -145,7 +145,31 @@ class Generator:
         ]
         return query | source.choice(variants)
 
+    def generate_fusion(self, source: random.Random) -> Json:
+        """Returns a multi-query with `rerank_by`. Its queries are exact, so the model has their lists."""
+
+        def generate_list_query() -> Json:
+            rankings = [generate_ranking(source), ["vector", "kNN", generate_vector(source)], ["id", "desc"]]
+            query: Json = {"rank_by": source.choices(rankings, [3, 2, 1])[0], "top_k": source.choice([5, 40])}
+            query |= {
+                "offset": source.choice([0, 0, 3]),
+                "include_attributes": source.sample(["serial", "owner"], 1),
+            }
+            # A narrow filter makes the lists overlap.
+            return query | {"filters": source.choice([matter_filter] * 3 + [self.generate_filter(source)])}
+
+        matter_filter = ["And", [["matter", "Eq", source.choice(MATTERS)], ["score", "Gt", 400]]]
+        queries = [generate_list_query() for _ in range(source.randint(1, 3))]
+        options = {
+            "rank_constant": source.randint(1, 9),
+            "weights": source.choices([0.5, 1, 3], k=len(queries)),
+        }
+        request = {"queries": queries, "rerank_by": source.choice([["RRF"], ["RRF", options]])}
+        return request | source.choice([{}, {"limit": 10}, {"limit": 10, "offset": 2}])
+
     def generate_review_request(self, source: random.Random) -> Json:
+        if source.random() < 0.15:
+            return self.generate_fusion(source)
         if source.random() < 0.7:
             return self.generate_review_query(source)
         generators = source.choices([self.generate_query, self.generate_review_query], k=source.randint(1, 5))

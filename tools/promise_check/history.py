@@ -54,9 +54,12 @@ class Event:
 
 
 def split_multi_query(event: Event) -> list[Event]:
-    """Returns one event per query of an answered multi-query. All have its one version."""
+    """Returns one event per query of an answered multi-query, or one for its fusion. All have its one version."""
     if "queries" not in event.request or event.status != 200:
         return [event]
+    if "rerank_by" in event.request:
+        [result] = event.response["results"]
+        return [replace(event, response=result | {"index_version": event.version})]
     common_fields = {name: value for name, value in event.request.items() if name != "queries"}
     return [
         replace(event, request=query | common_fields, response=result | {"index_version": event.version})

@@ -76,9 +76,11 @@ class HoldWorkload:
         time.sleep(source.uniform(0, 5))
         rows = self.query_hold({"top_k": 10000, **ALL_FIELDS}).response["rows"]
         restore = self.commit_once("restore", "POST", f"v1/snapshots/{self.name}/restore", {})
-        self.client.events.append(
-            dataclasses.replace(restore, request={"serials": [row["serial"] for row in rows]})
-        )
+        content = {
+            "serials": [row["serial"] for row in rows],
+            "schema": self.workload.generator.create_schema(),
+        }
+        self.client.events.append(dataclasses.replace(restore, request=content))
         self.release_hold()
         self.workload.run_full_scan(source)
 

@@ -41,9 +41,6 @@ class RowTable:
     def __init__(self, events: list[Event]) -> None:
         writes = [event for event in events if event.kind in ("write", "import")]
         self.is_cosine = all(event.request.get("distance_metric") != "euclidean_squared" for event in writes)
-        schemas = [event.request["schema"] for event in writes if "schema" in event.request]
-        # Whether `matter` is the partition key. Both can hold in turn, since a restore can remove a declaration.
-        self.partition_key_states = {isinstance(schema.get("matter"), dict) for schema in schemas} or {False}
         self.rows = [row for event in writes for row in event.request["upsert_rows"]]
         self.index_by_serial = {row["serial"]: index for index, row in enumerate(self.rows)}
         self.ids = np.array([parse_id(row["id"]) for row in self.rows])

@@ -85,3 +85,10 @@ def apply_mutation(
         if not is_checked or all(is_reported(event.response, affected, verb) for verb in VERBS)
         else None
     )
+
+
+def has_key_after(has_partition_key: bool, event: Event) -> bool:
+    """Returns whether `matter` is the partition key after the mutation `event`. A restore replaces the schema."""
+    matter = event.request.get("schema", {}).get("matter")
+    is_declared = isinstance(matter, dict) and matter.get("partition_key", False)
+    return is_declared or (has_partition_key and event.kind in ("write", "import"))

@@ -49,6 +49,19 @@ def build_groups(*groups: tuple[str | None, int]) -> Json:
                 build_hits((0, np.log(1.6)), (2, np.log(1.6)), (1, 0)),
             ],
         ),
+        (
+            {
+                "queries": [SEARCH | {"top_k": 2}, {"rank_by": ["note", "BM25", "lease"], "top_k": 4}],
+                "rerank_by": ["RRF", {"rank_constant": 1, "weights": [1, 2]}],
+            },
+            build_hits((1, 4 / 3), (0, 1 / 2)),
+            [
+                build_hits((0, 1 / 2), (1, 4 / 3)),
+                build_hits((1, 5 / 6), (0, 1 / 2)),
+                build_hits((1, 4 / 3)),
+                build_hits((1, 4 / 3), (2, 1 / 2)),
+            ],
+        ),
         ({"rank_by": ["matter", "desc"], "top_k": 4}, build_ids(0, 1, 3, 2), [build_ids(1, 0, 3, 2)]),
         ({"rank_by": [["matter", "desc"], ["id", "desc"]]} | PER_MATTER, build_ids(1, 3), [build_ids(1, 0)]),
         (

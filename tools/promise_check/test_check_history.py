@@ -174,3 +174,31 @@ def test_corrupted_history_fails(name: str) -> None:
     history = build_history()
     corrupt_history(history)
     assert expected_violation in find_violations(history)
+
+
+@pytest.mark.parametrize("wrong_version", [None, 1, 2, 3, 4, 5])
+def test_statistics_follow_the_partition_key_of_their_version(wrong_version: int | None) -> None:
+    rows = [
+        build_row(1, 1) | {"matter": "a", "note": "lien"},
+        build_row(2, 2) | {"matter": "b", "note": "lease"},
+    ]
+    declaration = {"schema": {"matter": {"type": "string", "partition_key": True}}}
+    # Each mutation with whether the key is declared after it.
+    mutations: list[tuple[str, Json, bool]] = [
+        ("write", build_write(rows), False),
+        ("write", build_write([], **declaration), True),
+        ("write", build_write([]), True),
+        ("restore", {"serials": [1, 2]}, False),
+        ("import", build_write([], **declaration), True),
+    ]
+    query = {"rank_by": ["note", "BM25", "lien"], "filters": ["matter", "Eq", "a"], "top_k": 1}
+    history = {}
+    for version, (kind, request, has_key) in enumerate(mutations, 1):
+        response = {"index_version": version}
+        hits = build_hits((1, np.log(4 / 3 if has_key != (version == wrong_version) else 2)))
+        headers = {"x-pagevec-index-version": str(version)}
+        history[f"{kind} {version}"] = Event(kind, "docs", 0, version, version + 0.2, request, 200, response)
+        history[f"query {version}"] = Event(
+            "query", "docs", 0, version + 0.4, version + 0.6, query, 200, response | hits, headers
+        )
+    assert find_violations(history) == (set() if wrong_version is None else {"snapshots"})

@@ -225,11 +225,12 @@ class Workload:
             lambda: client.call_until_success("job", "GET", route).response["state"] == "done",
         )
         done = client.call_until_success("job", "GET", route)
-        request = {"upsert_rows": list({row["id"]: row for part in parts for row in part}.values())}
+        rows = list({row["id"]: row for part in parts for row in part}.values())
+        request = {"upsert_rows": rows, "schema": self.generator.create_schema()}
         client.events.append(
             Event("import", client.namespace, done.port, start, done.end, request, 200, done.response)
         )
-        return request["upsert_rows"]
+        return rows
 
     def run_import(self, source: random.Random) -> None:
         numbers = source.sample(get_owned_ids(IMPORTER), source.choice([30, 1000]))

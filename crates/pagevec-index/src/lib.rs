@@ -4,6 +4,7 @@ mod attribute_select;
 mod brute_force;
 pub mod build;
 pub mod format;
+mod fusion;
 mod ranking_select;
 pub mod rows;
 mod run_graph;
@@ -17,6 +18,7 @@ pub use attribute_select::{
 };
 pub use brute_force::{ExactQuery, NeighborList, find_exact_neighbors};
 pub use format::*;
+pub use fusion::RankFusion;
 pub use pagevec_text::Bm25Weights;
 pub use ranking_select::{BestRows, RankedRow, RankingOutput, RankingReply, RankingSelect};
 pub use rows::*;

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use crate::labels::list_label_searches;
 use crate::model::Version;
 use crate::page_model::PageHistory;
+use crate::ranking_model::check_fusion;
 use crate::read_model::check_read;
 use crate::simulation::GROUP_COUNT;
 use crate::table::{Row, Shape, create_group_filter};
@@ -178,7 +179,7 @@ impl Simulation {
         Ok(())
     }
 
-    /// Compares `outcome` with the model, and with the earlier answers at that version.
+    /// Compares `outcome` and the fusion of its lists with the model, and with the earlier answers at that version.
     pub(crate) fn check_batch(
         &self,
         name: &str,
@@ -202,5 +203,6 @@ impl Simulation {
                 assert_eq!(earlier_hits, *hits, "{request:?} has two answers at version {}", outcome.version);
             }
         }
+        check_fusion(&rows, &outcome.results, outcome.version as usize);
     }
 }

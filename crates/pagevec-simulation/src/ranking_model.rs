@@ -1,9 +1,10 @@
-//! The documented scores of a keyword search, computed from whole rows. Only letters and digits form words.
+//! The documented scores of a keyword search and of a rank fusion, computed from whole rows. Only letters and digits
+//! form words.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pagevec_index::Hit;
-use pagevec_node::{FoundRow, TextSearchRequest};
+use pagevec_index::{Hit, RankFusion, RowId};
+use pagevec_node::{FoundRow, ReadResult, TextSearchRequest};
 use serde_json::Value as Json;
 
 use crate::read_model::apply_group_limit;
@@ -116,4 +117,33 @@ pub(crate) fn check_text_hits_after(
             "{hit:?} should have rank {rank}, not {expected_rank}, for {context}"
         );
     }
+}
+
+/// Fuses the lists of rows among `results`, and panics unless that gives the documented rows. `rows` are the live ones,
+/// with all their fields. `variant` selects the options.
+pub(crate) fn check_fusion(rows: &[FoundRow], results: &[ReadResult], variant: usize) {
+    let create_hit = |FoundRow { id, vector, attributes }| Hit { id, distance: 0.0, vector, attributes };
+    let lists = Vec::from_iter(results.iter().filter_map(|result| match result {
+        ReadResult::Hits(hits) => Some(hits.clone()),
+        ReadResult::Rows(rows) => Some(rows.iter().cloned().map(create_hit).collect()),
+        ReadResult::Count(_) | ReadResult::Groups(_) => None,
+    }));
+    let fusion = RankFusion {
+        rank_constant: [60, 1][variant % 2],
+        weights: (0..lists.len()).map(|index| 1.0 + (index * (variant % 3)) as f64).collect(),
+        offset: variant % 5 / 3,
+        limit: [usize::MAX, 10][variant % 7 / 4],
+    };
+    let compute_score = |id: &RowId| -> f64 {
+        let ranks = lists.iter().map(|list| list.iter().position(|hit| hit.id == *id).map(|index| index + 1));
+        let terms = ranks.zip(&fusion.weights);
+        terms.filter_map(|(rank, weight)| Some(weight / (fusion.rank_constant as usize + rank?) as f64)).sum()
+    };
+    let score_row =
+        |row: &FoundRow| Hit { distance: compute_score(&row.id) as f32, ..create_hit(row.clone()) };
+    let listed_ids = BTreeSet::from_iter(lists.iter().flatten().map(|hit| &hit.id));
+    let mut expected = Vec::from_iter(rows.iter().filter(|row| listed_ids.contains(&row.id)).map(score_row));
+    expected.sort_by(|left, right| right.distance.total_cmp(&left.distance).then(left.id.cmp(&right.id)));
+    let expected = Vec::from_iter(expected.into_iter().skip(fusion.offset).take(fusion.limit));
+    assert_eq!(fusion.fuse_lists(lists), expected, "{fusion:?}");
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use pagevec_index::limits::MAX_ATTRIBUTE_COUNT;
 use pagevec_index::{
-    Filter, ID_FIELD, Metric, Ranking, Schema, SearchRequest, Strategy, VECTOR_FIELD, parse_metric,
+    Filter, ID_FIELD, Metric, RankFusion, Ranking, Schema, SearchRequest, Strategy, VECTOR_FIELD,
+    parse_metric,
 };
 use pagevec_node::{Cursor, GroupCountRequest, GroupLimit, LookupRequest, ReadRequest, TextSearchRequest};
 use serde::Deserialize;
@@ -15,7 +16,7 @@ use serde_json::value::RawValue;
 
 use super::consistency::{Consistency, parse_max_staleness};
 use super::cursor::QueryHash;
-use super::fusion::RankFusion;
+use super::fusion::parse_fusion;
 use super::grouping::{Labels, parse_aggregation, parse_group_limit};
 use super::rank_by::{MAX_KEY_COUNT, RankBy};
 use super::vector::VectorEncoding;
@@ -198,7 +199,7 @@ impl ParsedQuery {
             "rerank_by needs the same vector_encoding in all queries"
         } else {
             let offset = offset.unwrap_or(0) as usize;
-            return RankFusion::parse(&rerank_by, self.requests.len(), offset, limit.unwrap_or(usize::MAX));
+            return parse_fusion(&rerank_by, self.requests.len(), offset, limit.unwrap_or(usize::MAX));
         };
         Err(ApiError::invalid(message))
     }

@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::stages::StageMilliseconds;
-use pagevec_index::{Attributes, Hit, ID_FIELD, RowId, VECTOR_FIELD, Value};
+use pagevec_index::{Attributes, Hit, ID_FIELD, RankFusion, RowId, VECTOR_FIELD, Value};
 use pagevec_node::{Continuation, FoundRow, GroupCount, QueryStatistics, ReadResult, get_stage_durations};
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
 
-use super::fusion::RankFusion;
 use super::grouping::Labels;
 use super::query::MAX_TOP_K;
 use super::vector::{EncodedVector, VectorEncoding};
@@ -182,12 +181,15 @@ impl QueryResult {
     pub fn fuse_results(results: Vec<Self>, fusion: &RankFusion) -> Self {
         let mut vector_encoding = VectorEncoding::default();
         let project_rows = |result| {
-            let Self::Rows { rows: WireRows { mut rows, projection }, .. } = result else {
+            let Self::Rows { rows: WireRows { rows, projection }, .. } = result else {
                 unreachable!("rerank_by excludes aggregate_by")
             };
-            rows.iter_mut().for_each(|row| row.attributes.retain(|name| projection.includes_field(name)));
             vector_encoding = projection.vector_encoding;
-            rows
+            let project_row = |ResultRow { id, vector, mut attributes, .. }| {
+                attributes.retain(|name| projection.includes_field(name));
+                Hit { id, distance: 0.0, vector, attributes: Some(attributes) }
+            };
+            rows.into_iter().map(project_row).collect()
         };
         let rows = fusion.fuse_lists(results.into_iter().map(project_rows));
         Self::Rows { rows: WireRows::new(rows, Projection::include_all(vector_encoding)), next_cursor: None }
