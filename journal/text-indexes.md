@@ -69,9 +69,29 @@ runnable threads as cores, so the table has only the CPU milliseconds of all que
 - **Anchors.** The glob was the worst case: `\A.*term.*\z` makes the engine visit each byte. Without the anchors, it searches for the literal. One thread then scans 67 MB
   in 20 to 28 ms instead of 167 to 176, in six alternating runs outside the cluster.
 
+## Memory
+
+**Builds.** 64 MB of random words took an indexer with `--memory 256MiB` to 1,113 MiB: tantivy's writer needs about 130 bytes per distinct token, and the estimate of a build ignored text.
+
+| Option | Outcome |
+|---|---|
+| Reserve that worst case | Rejected: 26 times the text for tokens of 4 characters (calculated) |
+| Cut segments by their text | Rejected: at a million rows per segment, every vector search would pay for five times as many segments (calculated) |
+| **End a writer at the size of the segment's text, and merge the partial indexes with tantivy** | Chosen. The merged bytes equal those of one writer. A segment whose writer stays below that size merges nothing |
+
+The peak of the allocated bytes, on 32 MB of random words of 4, 5, 7 and 39 characters, is then 4.7, 6.9, 7.4 and 5.0 times the text, and 2.1 times for prose. The guess was 5: growing buffers exist twice.
+The first version compared the limit with all that a writer reports. An empty one reports over 8 MB, so each row of a small segment became an index, and a write of 12,000 rows timed out.
+Builds and commits reserve 8 times. An indexer knows only the size of all attributes, so it applies the factor to that, and builds smaller runs if its memory requires it.
+A commit takes the schema from the node that received the write.
+
+**Patterns.** An owner held all strings of a segment at once: 551 MiB for 480 MB of text under `--memory 256MiB`. Now a `PatternScan` tests one group of pages at a time, and keeps only the bitmap. Later
+stages reuse that bitmap, where each of them had scanned again. Each group waits for the memory pool and for its tenant's turn.
+
+For 128 MB of strings under `--memory 64MiB`, a count added 132 MiB before, and still 73 to 106 MiB with groups: the pages filled the cache, and the allocator kept more. So the strings of a batch
+bypass the cache if they exceed a quarter of it.
+
 ## Gaps
 
 - A search evaluates its text conditions again in each round of its traversal, and on whole segments even if most rows match.
-- A pattern holds all the pages that it needs of one segment at once. Scanning them in groups would bound its memory.
+- A pattern scan does not load its next group of pages while it tests one.
 - Postings are read even for a segment in which the other conditions match nothing.
-- The memory of an index build with text was not measured.

@@ -14,10 +14,6 @@ class PartsExceededMemory(Exception):
     pass
 
 
-class TextExceededMemory(Exception):
-    pass
-
-
 class RowsExceededCapacity(Exception):
     pass
 
@@ -104,17 +100,14 @@ def import_random_words(node, row_count, option_name):
     wait_until("the import is done", lambda: node.is_import_done(path))
 
 
-@pytest.mark.xfail(raises=TextExceededMemory, strict=True)
 def test_text_of_distinct_words_is_indexed_within_the_memory(cluster):
     memory_mib = 128
     indexer = cluster.start_node("indexer", memory_mib=memory_mib)
     initial_mib = indexer.read_memory_mib()
     import_random_words(cluster.start_node("query"), 1000, "full_text_search")
-    if (added_mib := indexer.read_memory_mib("VmHWM") - initial_mib) > memory_mib:
-        raise TextExceededMemory(f"the build has added {added_mib} MiB")
+    assert indexer.read_memory_mib("VmHWM") - initial_mib <= memory_mib
 
 
-@pytest.mark.xfail(raises=TextExceededMemory, strict=True)
 def test_pattern_scans_a_segment_within_the_memory(cluster):
     memory_mib = 64
     cluster.start_node("indexer", memory_mib=4096)
@@ -122,5 +115,4 @@ def test_pattern_scans_a_segment_within_the_memory(cluster):
     import_random_words(node, 8000, "regex")
     initial_mib = node.read_memory_mib()
     assert node.count_rows(filters=["text", "Regex", "^[a-z]"]) == 8000
-    if (added_mib := node.read_memory_mib("VmHWM") - initial_mib) > memory_mib:
-        raise TextExceededMemory(f"the count has added {added_mib} MiB")
+    assert node.read_memory_mib("VmHWM") - initial_mib <= memory_mib

@@ -155,7 +155,8 @@ def list_possible_rankings(
 
 def fuse_rankings(table: RowTable, request: Json, rankings: Iterable[np.ndarray]) -> list[Json]:
     """Returns the rows of the response to `request`, whose queries have the table indexes `rankings`."""
-    queries, options = request["queries"], [*request["rerank_by"], {}][1]
+    queries = request["queries"]
+    options: Json = [*request["rerank_by"], {}][1]
     rows: dict[int, Json] = {}
     for query, weight, ranking in zip(
         queries, options.get("weights", [1] * len(queries)), rankings, strict=True

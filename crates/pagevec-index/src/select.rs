@@ -66,6 +66,10 @@ impl PageLister for SelectQuery {
         }
     }
 
+    fn get_filter(&self) -> Option<&Filter> {
+        self.filter.as_ref()
+    }
+
     /// True for the stages whose pages depend on the live matches of `data`.
     fn has_costly_page_list(&self, stage: PageStage, data: &SegmentData) -> bool {
         if let SelectMode::Attributes(select) = &self.mode {

@@ -246,6 +246,7 @@ fn create_model(merge_percent: Option<u8>) -> Model {
         (policy.push_down_threshold, policy.jitter_seed) = (0.15, None);
     }
     let capacity = Capacity {
+        text_factor: 0,
         dimension: DIMENSION,
         row_count: config.max_run_row_count,
         build_bytes: u64::MAX,

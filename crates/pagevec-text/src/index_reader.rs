@@ -15,9 +15,6 @@ use crate::directory::{BodySlice, HeaderDirectory, read_with_slices};
 use crate::index_writer::{FIELD, POSITIONS_EXTENSION, create_index_builder};
 use crate::{AnalyzerOptions, IndexError, IndexHeader, TokenOperator, TokenQuery};
 
-/// The memory of an open index beside the bytes of its files.
-const READER_BYTES: usize = 2048;
-
 /// The loaded ranges of the body of one index.
 pub trait PostingsSource {
     /// Returns `None` if `range` is not loaded.
@@ -70,8 +67,9 @@ fn copy_slices(
 }
 
 impl TextIndex {
-    pub fn open(IndexHeader { options, row_count, files }: IndexHeader) -> Result<Self, IndexError> {
-        let memory_bytes = READER_BYTES + files.values().map(|file| file.bytes.len()).sum::<usize>();
+    pub fn open(header: IndexHeader) -> Result<Self, IndexError> {
+        let memory_bytes = header.measure_bytes();
+        let IndexHeader { options, row_count, files } = header;
         let positions_offset = files.get(POSITIONS_EXTENSION).map_or(0, |file| file.body_range.start);
         let index = create_index_builder().open_or_create(HeaderDirectory::new(files))?;
         let segment = index.segment(index.new_segment_meta(SegmentId::generate_random(), row_count));

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tantivy::directory::RamDirectory;
+use tantivy::indexer::merge_indices;
 use tantivy::schema::{Field, IndexRecordOption, Schema, TextFieldIndexing, TextOptions};
 use tantivy::tokenizer::{Token, TokenStream, Tokenizer, TokenizerManager};
 use tantivy::{Directory, Index, IndexBuilder, IndexSettings, SegmentReader, TantivyDocument};
@@ -23,6 +24,10 @@ const TOKENIZER_NAME: &str = "words";
 const TOKEN_COUNT_BYTES: usize = 8;
 /// Sets only the initial size of tantivy's table of terms.
 const INITIAL_MEMORY_BYTES: usize = 1 << 20;
+/// The memory of an open index beside the bytes of its files.
+const READER_BYTES: usize = 2048;
+/// A writer may grow by this much, however short the text is.
+const MIN_WRITER_BYTES: usize = 8 << 20;
 /// The positions between two strings of an array. No sequence spans that many.
 const STRING_POSITION_GAP: usize = MAX_QUERY_TOKEN_COUNT + MAX_SLOP as usize;
 
@@ -33,6 +38,13 @@ pub struct IndexHeader {
     pub(crate) row_count: u32,
     /// By extension.
     pub(crate) files: BTreeMap<String, StoredFile>,
+}
+
+impl IndexHeader {
+    /// Returns an upper bound on the memory of the open index, and on the encoded size.
+    pub fn measure_bytes(&self) -> usize {
+        READER_BYTES + self.files.values().map(|file| file.bytes.len()).sum::<usize>()
+    }
 }
 
 /// A file of tantivy, which is `bytes` with `body_range` of the body inserted at `body_offset`.
@@ -54,44 +66,69 @@ pub(crate) fn create_index_builder() -> IndexBuilder {
     Index::builder().schema(schema.build()).settings(settings)
 }
 
-/// Indexes the strings of each of `rows`, and returns the header and the body. Equal input gives equal bytes.
+/// Indexes the strings of each of `rows`, of which there is at least one, and returns the header and the body. Equal
+/// input gives equal bytes.
 pub fn build_index<'a>(
     options: AnalyzerOptions,
-    rows: impl Iterator<Item = impl Iterator<Item = &'a str>>,
+    rows: impl Iterator<Item = impl Iterator<Item = &'a str>> + Clone,
 ) -> (IndexHeader, Vec<u8>) {
+    let text_bytes: usize = rows.clone().flatten().map(str::len).sum();
     let mut documents = rows.map(|strings| {
         let mut document = TantivyDocument::new();
         strings.for_each(|text| document.add_text(FIELD, text));
         document
     });
-    index_documents(options, &mut documents).expect("an index in memory is built without I/O")
+    write_partial_indexes(options, &mut documents, text_bytes.max(MIN_WRITER_BYTES))
+        .and_then(merge_partial_indexes)
+        .and_then(|index| split_files(options, &index))
+        .expect("an index in memory is built without I/O")
 }
 
-fn index_documents(
+/// Indexes consecutive ranges of `documents`. A writer takes several times the memory of its finished index, so each ends
+/// once it has grown by `max_writer_bytes`.
+fn write_partial_indexes(
     options: AnalyzerOptions,
     documents: &mut dyn Iterator<Item = TantivyDocument>,
-) -> Result<(IndexHeader, Vec<u8>), IndexError> {
+    max_writer_bytes: usize,
+) -> Result<Vec<Index>, IndexError> {
     let tokenizers = TokenizerManager::new();
     tokenizers
         .register(TOKENIZER_NAME, WordTokenizer { analyzer: Analyzer::new(options), tokens: Vec::new() });
-    let directory = RamDirectory::create();
-    let mut writer = create_index_builder()
-        .tokenizers(tokenizers)
-        .single_segment_index_writer(directory.clone(), INITIAL_MEMORY_BYTES)?;
-    for document in documents {
-        writer.add_document(document)?;
+    let mut documents = documents.peekable();
+    let mut indexes = Vec::new();
+    while documents.peek().is_some() {
+        let mut writer = create_index_builder()
+            .tokenizers(tokenizers.clone())
+            .single_segment_index_writer(RamDirectory::create(), INITIAL_MEMORY_BYTES)?;
+        // An empty writer reports over 8 MB, which it has not touched.
+        let initial_bytes = writer.mem_usage();
+        for document in documents.by_ref() {
+            writer.add_document(document)?;
+            if writer.mem_usage() >= initial_bytes + max_writer_bytes {
+                break;
+            }
+        }
+        indexes.push(writer.finalize()?);
     }
-    let segment = writer.finalize()?.searchable_segments()?.remove(0);
+    Ok(indexes)
+}
+
+fn merge_partial_indexes(mut indexes: Vec<Index>) -> Result<Index, IndexError> {
+    if indexes.len() == 1 { Ok(indexes.remove(0)) } else { merge_indices(&indexes, RamDirectory::create()) }
+}
+
+fn split_files(options: AnalyzerOptions, index: &Index) -> Result<(IndexHeader, Vec<u8>), IndexError> {
+    let segment = index.searchable_segments()?.remove(0);
     let inverted_index = SegmentReader::open(&segment)?.inverted_index(FIELD)?;
     let terms = inverted_index.terms();
     let mut last_term = Vec::new();
     terms.ord_to_term(terms.num_terms().saturating_sub(1) as u64, &mut last_term)?;
     let last_term_info = terms.get(&last_term)?.unwrap_or_default();
     let mut header = IndexHeader { options, row_count: segment.meta().max_doc(), files: BTreeMap::new() };
-    let mut body = Vec::new();
+    let mut body = Vec::with_capacity(last_term_info.postings_range.end + last_term_info.positions_range.end);
     for extension in EXTENSIONS {
         let path = format!("{}.{extension}", segment.id().uuid_string());
-        let mut bytes = directory.atomic_read(path.as_ref())?;
+        let mut bytes = index.directory().atomic_read(path.as_ref())?;
         let file_range = match extension {
             // Without a term, tantivy omits the field with its token count.
             _ if terms.num_terms() == 0 => 0..0,
@@ -102,6 +139,7 @@ fn index_documents(
         let body_range = body.len()..body.len() + file_range.len();
         let body_offset = file_range.start;
         body.extend(bytes.drain(file_range));
+        bytes.shrink_to_fit();
         header.files.insert(extension.to_owned(), StoredFile { bytes, body_offset, body_range });
     }
     Ok((header, body))
@@ -151,5 +189,27 @@ impl TokenStream for WordStream<'_> {
 
     fn token_mut(&mut self) -> &mut Token {
         &mut self.tokens[self.consumed_count - 1]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merged_index_has_the_bytes_of_one_that_was_written_at_once() {
+        let options = AnalyzerOptions::default();
+        let encode_index = |max_writer_bytes, expected_index_count| {
+            let mut documents = (0..200).map(|row: u32| {
+                let mut document = TantivyDocument::new();
+                (0..row % 3).for_each(|_| document.add_text(FIELD, format!("a w{} a x{row}", row % 7)));
+                document
+            });
+            let indexes = write_partial_indexes(options, &mut documents, max_writer_bytes).unwrap();
+            assert_eq!(indexes.len(), expected_index_count);
+            let index = merge_partial_indexes(indexes).unwrap();
+            format!("{:?}", split_files(options, &index).unwrap())
+        };
+        assert_eq!(encode_index(0, 200), encode_index(MIN_WRITER_BYTES, 1));
     }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Extent, FormatError, SectionPage, SegmentData};
+use super::{Extent, FormatError, PatternScan, SectionPage, SegmentData};
 use crate::Filter;
 
 /// One round of page loads. Its pages can depend on those of the earlier stages.
@@ -12,7 +12,8 @@ pub enum PageStage {
     Filter,
     /// The postings of the tokens that the operation searches for.
     Postings,
-    /// The strings of the rows that a pattern decides, given the other conditions.
+    /// The strings of the rows that a pattern decides, given the other conditions. No operation lists them: its host
+    /// runs a [`PatternScan`] for [`PageLister::get_pattern_filter`].
     Strings,
     /// The ids of the rows that the log may overwrite or delete.
     Mask,
@@ -33,6 +34,14 @@ pub trait PageLister {
     /// Returns the pages of `stage`. `data` has the deletes, and the pages of the earlier stages.
     fn list_pages(&self, stage: PageStage, data: &SegmentData) -> Result<Vec<Extent>, FormatError>;
 
+    /// The filter that the operation evaluates on the segments.
+    fn get_filter(&self) -> Option<&Filter>;
+
+    /// Returns the filter whose [`PatternScan`] is due in `stage`.
+    fn get_pattern_filter(&self, stage: PageStage) -> Option<&Filter> {
+        self.get_filter().filter(|filter| stage == PageStage::Strings && filter.has_pattern())
+    }
+
     /// Whether [`Self::list_pages`] tests every row of `data`, which must not delay an I/O thread.
     fn has_costly_page_list(&self, _stage: PageStage, _data: &SegmentData) -> bool {
         false
@@ -45,9 +54,12 @@ impl PageLister for Option<&Filter> {
         match (self, stage) {
             (Some(filter), PageStage::Filter) => Ok(data.segment.list_filter_pages(filter)),
             (Some(filter), PageStage::Postings) => data.list_postings_pages(filter),
-            (Some(filter), PageStage::Strings) if filter.has_pattern() => data.list_pattern_pages(filter),
             _ => Ok(Vec::new()),
         }
+    }
+
+    fn get_filter(&self) -> Option<&Filter> {
+        *self
     }
 }
 
@@ -58,9 +70,20 @@ impl SegmentData {
         operation: &impl PageLister,
         mut read_extent: impl FnMut(&Extent) -> Result<Bytes, FormatError>,
     ) -> Result<(), FormatError> {
+        let mut read_pages = |extents: Vec<Extent>| -> Result<Vec<_>, FormatError> {
+            extents
+                .iter()
+                .map(|extent| Ok(SectionPage::decode(extent, read_extent(extent)?)?.into()))
+                .collect()
+        };
         for stage in PageStage::ALL {
-            for extent in operation.list_pages(stage, self)? {
-                self.pages.push(SectionPage::decode(&extent, read_extent(&extent)?)?.into());
+            self.pages.extend(read_pages(operation.list_pages(stage, self)?)?);
+            if let Some(filter) = operation.get_pattern_filter(stage) {
+                let mut scan = PatternScan::new(filter, vec![self.clone()])?;
+                while let Some(extents) = scan.list_next_pages(PatternScan::DEFAULT_GROUP_BYTES) {
+                    scan = scan.match_pages(&read_pages(extents)?)?;
+                }
+                *self = scan.into_segments().remove(0);
             }
         }
         Ok(())

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 
-use super::text_reader::deduplicate_extents;
-use super::{Extent, FormatError, IdLimit, PageList, SectionKind, SectionPage, Segment, SortedKeyPage};
+use super::{
+    Extent, FormatError, IdLimit, PageList, PatternMatches, SectionKind, SectionPage, Segment, SortedKeyPage,
+};
 use crate::rows::{IdCondition, Key, PagedKeys, PatchedMatches, RowMask, TextCondition, fill_low_bits};
 use crate::{AttributeColumn, Filter, ID_FIELD, ResolvedFilter};
 
@@ -19,7 +20,11 @@ pub struct SegmentData {
     /// The overlay pages of the attributes that the request uses, oldest layer first, and the pages that its
     /// [`PageLister`](super::PageLister) has named.
     pub pages: Vec<Arc<SectionPage>>,
+    /// The result of its [`PatternScan`](super::PatternScan).
+    pub pattern_matches: Vec<PatternMatches>,
 }
+
+type PatternCandidates<'a> = (&'a Arc<TextCondition>, RowMask);
 
 /// Loaded pages by their index.
 pub(super) type KeyPages<'a> = BTreeMap<usize, &'a SortedKeyPage>;
@@ -27,7 +32,7 @@ pub(super) type KeyPages<'a> = BTreeMap<usize, &'a SortedKeyPage>;
 impl SegmentData {
     /// Returns `segment` with no deleted rows and no pages.
     pub fn new(segment: Arc<Segment>) -> Self {
-        Self { segment, deleted: Vec::new(), pages: Vec::new() }
+        Self { segment, deleted: Vec::new(), pages: Vec::new(), pattern_matches: Vec::new() }
     }
 
     /// Returns whether the row at `position` of the run is deleted.
@@ -39,19 +44,28 @@ impl SegmentData {
     /// Binds `filter` to the columns. Fails if a page that it needs is absent or malformed.
     pub fn resolve_filter<'a>(&'a self, filter: &'a Filter) -> Result<ResolvedFilter<'a>, FormatError> {
         let mut loaded = self.evaluate_tokens(filter)?;
-        for (condition, candidates) in std::mem::take(&mut loaded.pending_patterns) {
-            loaded.evaluate_condition(condition, &candidates)?;
+        for (condition, _) in std::mem::take(&mut loaded.pending_patterns) {
+            loaded.insert_matches(condition, self.find_pattern_matches(condition)?)?;
         }
         Ok(loaded.resolve_filter(filter))
     }
 
-    /// Returns the pages of strings that `filter` needs. The pages of the earlier stages must be loaded.
-    pub(super) fn list_pattern_pages(&self, filter: &Filter) -> Result<Vec<Extent>, FormatError> {
-        let patterns = self.evaluate_tokens(filter)?.pending_patterns;
-        let extents = (patterns.iter()).flat_map(|(condition, candidates)| {
-            self.segment.list_string_pages(&condition.attribute, candidates)
-        });
-        Ok(deduplicate_extents(extents.collect()))
+    /// Returns each pattern of `filter`, with the rows for which it can change the result.
+    pub(super) fn list_pattern_candidates<'a>(
+        &'a self,
+        filter: &'a Filter,
+    ) -> Result<Vec<PatternCandidates<'a>>, FormatError> {
+        Ok(self.evaluate_tokens(filter)?.pending_patterns)
+    }
+
+    fn find_pattern_matches(&self, condition: &TextCondition) -> Result<RowMask, FormatError> {
+        let mut entries = self.pattern_matches.iter().filter(|matches| *matches.condition == *condition);
+        let Some(mut union) = entries.next().map(|matches| matches.rows.clone()) else {
+            let message = format!("the strings of {:?} are not scanned", condition.attribute);
+            return Err(FormatError::new(&self.segment.page, message));
+        };
+        entries.for_each(|matches| union.insert_all(&matches.rows));
+        Ok(union)
     }
 
     /// Finds the loaded pages of `filter`, and evaluates its text conditions except for the patterns.
@@ -147,7 +161,7 @@ struct LoadedKeys<'a> {
     /// Each mask has only matches, and all matches that can change the filter's result.
     text_matches: Vec<(&'a TextCondition, RowMask)>,
     /// The patterns that `text_matches` lacks, with the rows for which they can change the filter's result.
-    pending_patterns: Vec<(&'a TextCondition, RowMask)>,
+    pending_patterns: Vec<PatternCandidates<'a>>,
 }
 
 impl<'a> LoadedKeys<'a> {
@@ -156,12 +170,12 @@ impl<'a> LoadedKeys<'a> {
         filter.resolve_paged(data.segment.get_resident_ids(), &|name| data.find_column(name), Some(self))
     }
 
-    fn evaluate_condition(
+    /// Records the `matches` among the stored values, corrected for the overlay.
+    fn insert_matches(
         &mut self,
         condition: &'a TextCondition,
-        candidates: &RowMask,
+        mut matches: RowMask,
     ) -> Result<(), FormatError> {
-        let mut matches = self.data.match_text(condition, candidates)?;
         self.data.match_patched_text(condition, &mut matches)?;
         self.text_matches.push((condition, matches));
         Ok(())
@@ -173,7 +187,9 @@ impl<'a> LoadedKeys<'a> {
             Filter::Text(condition) if condition.is_pattern() => {
                 self.pending_patterns.push((condition, candidates.clone()))
             }
-            Filter::Text(condition) => self.evaluate_condition(condition, candidates)?,
+            Filter::Text(condition) => {
+                self.insert_matches(condition, self.data.match_tokens(condition, candidates)?)?
+            }
             Filter::Not(child) => self.evaluate_subfilter(child, candidates)?,
             Filter::Or(children) => {
                 children.iter().try_for_each(|child| self.evaluate_subfilter(child, candidates))?;

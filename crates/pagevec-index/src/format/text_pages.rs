@@ -50,8 +50,6 @@ pub struct PostingsPage {
 /// The strings of consecutive rows.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StringsPage {
-    #[serde(skip)]
-    pub(super) extent: Extent,
     /// The row of each string.
     rows: PodVec<u32>,
     /// The strings as ranges of `text`.
@@ -88,7 +86,7 @@ impl TextPage {
                 Ok(Self::Postings(PostingsPage { extent: *extent, bytes: body }))
             }
             _ => {
-                let page = StringsPage { extent: *extent, ..decode_page(kind, extent, bytes)? };
+                let page: StringsPage = decode_page(kind, extent, bytes)?;
                 FormatError::ensure(page.is_well_formed(), extent, "the strings are malformed")?;
                 Ok(Self::Strings(page))
             }
@@ -124,12 +122,7 @@ impl PostingsPage {
 
 impl StringsPage {
     fn new() -> Self {
-        Self {
-            extent: Extent::default(),
-            rows: PodVec::default(),
-            offsets: PodVec(vec![0]),
-            text: String::new(),
-        }
+        Self { rows: PodVec::default(), offsets: PodVec(vec![0]), text: String::new() }
     }
 
     fn measure_bytes(&self) -> usize {
@@ -186,9 +179,10 @@ pub(super) fn encode_text_sections<'a>(
         if body.len() > MAX_INLINE_BODY_BYTES {
             push_section(SectionKind::Postings, encode_postings(&std::mem::take(&mut body)));
         }
+        let capacity = header.measure_bytes() + body.len();
         push_section(
             SectionKind::Terms,
-            vec![encode_page(FrameKind::Terms, &StoredTerms { header, body }, 0)],
+            vec![encode_page(FrameKind::Terms, &StoredTerms { header, body }, capacity)],
         );
     }
     sections

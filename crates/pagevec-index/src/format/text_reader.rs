@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use pagevec_text::{PostingsSource, TextIndex};
-use rustc_hash::FxHashMap;
 
 use super::text_pages::{PostingsPage, TermsPage, TextPage};
 use super::{Extent, FormatError, PageList, SectionKind, Segment, SegmentData};
@@ -52,7 +51,7 @@ impl TextCondition {
 }
 
 /// Sorts `extents`, and removes duplicates.
-pub(crate) fn deduplicate_extents(mut extents: Vec<Extent>) -> Vec<Extent> {
+fn deduplicate_extents(mut extents: Vec<Extent>) -> Vec<Extent> {
     extents.sort_unstable();
     extents.dedup();
     extents
@@ -128,12 +127,15 @@ impl SegmentData {
         Ok(deduplicate_extents(extents))
     }
 
-    fn compile_condition<'a>(&self, condition: &'a TextCondition) -> Result<&'a TextMatcher, FormatError> {
+    pub(super) fn compile_condition<'a>(
+        &self,
+        condition: &'a TextCondition,
+    ) -> Result<&'a TextMatcher, FormatError> {
         condition.get_matcher().map_err(|error| FormatError::new(&self.segment.page, error.to_string()))
     }
 
     /// Fails if the segment may have values that the index of `condition` lacks.
-    fn check_backfill(&self, condition: &TextCondition) -> Result<(), FormatError> {
+    pub(super) fn check_backfill(&self, condition: &TextCondition) -> Result<(), FormatError> {
         let Segment { sections, page, .. } = &*self.segment;
         let name = &condition.attribute;
         if condition.is_backfilled
@@ -154,39 +156,20 @@ impl SegmentData {
         self.open_text_index(&condition.attribute)
     }
 
-    /// Returns the rows of `candidates` whose stored value satisfies `condition`.
-    pub(super) fn match_text(
+    /// Returns the rows of `candidates` whose stored value satisfies `condition`, which is no pattern.
+    pub(super) fn match_tokens(
         &self,
         condition: &TextCondition,
         candidates: &RowMask,
     ) -> Result<RowMask, FormatError> {
-        self.check_backfill(condition)?;
-        let name = &condition.attribute;
         let row_count = self.segment.get_row_count() as usize;
         let mut matches = RowMask::from_words(row_count, |_| 0);
-        match self.compile_condition(condition)? {
-            TextMatcher::Tokens(query) => {
-                if let Some(loaded) = self.open_text_index(name)? {
-                    matches.insert_all(&RowMask {
-                        words: loaded
-                            .read_index(|index| index.match_rows(query, &candidates.words, &loaded))?,
-                    });
-                    matches.truncate_rows(row_count);
-                }
-            }
-            TextMatcher::Pattern(pattern) => {
-                let loaded_pages =
-                    FxHashMap::from_iter(self.list_text_pages().filter_map(|page| match page {
-                        TextPage::Strings(page) => Some((page.extent, page)),
-                        _ => None,
-                    }));
-                for extent in self.segment.list_string_pages(name, candidates) {
-                    let page = loaded_pages.get(&extent).ok_or_else(|| {
-                        FormatError::new(&extent, format!("the strings of {name:?} are not loaded"))
-                    })?;
-                    page.match_rows(pattern, candidates, &mut matches);
-                }
-            }
+        if let Some(loaded) = self.open_condition_index(condition)?
+            && let TextMatcher::Tokens(query) = self.compile_condition(condition)?
+        {
+            let words = loaded.read_index(|index| index.match_rows(query, &candidates.words, &loaded))?;
+            matches.insert_all(&RowMask { words });
+            matches.truncate_rows(row_count);
         }
         Ok(matches)
     }

@@ -47,7 +47,7 @@ pub(crate) use ranking::Clause;
 pub use ranking::Ranking;
 pub use row_digest::RowDigest;
 pub use schema::{AttributeSchema, Schema, SchemaUpdate, format_metric, parse_metric};
-pub use text_options::{TextIndexSet, TextIndexes, TextOptions};
+pub use text_options::{TextIndexSet, TextIndexes, TextOptions, estimate_text_build_factor};
 pub use uuid::Uuid;
 pub use value::{AttributeType, ScalarType, Value};
 pub use write::WriteRequest;

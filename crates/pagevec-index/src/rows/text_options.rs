@@ -35,7 +35,22 @@ pub struct TextIndexSet {
 /// By the name of the attribute.
 pub type TextIndexes = BTreeMap<String, TextIndexSet>;
 
+/// Returns an upper bound on the memory for building `indexes`, per byte of the rows' attributes.
+///
+/// Not included: about 20 MB per thread.
+pub fn estimate_text_build_factor(indexes: &TextIndexes) -> u64 {
+    indexes.values().map(TextIndexSet::estimate_build_factor).max().unwrap_or(0)
+}
+
 impl TextIndexSet {
+    /// Like [`estimate_text_build_factor`], per byte of one attribute's text.
+    pub(super) fn estimate_build_factor(&self) -> u64 {
+        /// Random words of 7 characters take 7.4, and prose far less. See `journal/text-indexes.md`.
+        const TOKENS_FACTOR: u64 = 8;
+        const STRINGS_FACTOR: u64 = 1;
+        TOKENS_FACTOR * u64::from(self.tokens.is_some()) + STRINGS_FACTOR * u64::from(self.has_strings)
+    }
+
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }

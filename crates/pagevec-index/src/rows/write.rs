@@ -10,8 +10,8 @@ use super::limits::{
     MAX_ROW_ATTRIBUTE_BYTES,
 };
 use super::{
-    AttributeType, Attributes, Filter, FilterPatch, InvalidInput, Metric, Patch, RowBatch, RowId, ScalarType,
-    Schema, SchemaUpdate, Value, WriteConditions, abbreviate_text, ensure_input,
+    AttributeSchema, AttributeType, Attributes, Filter, FilterPatch, InvalidInput, Metric, Patch, RowBatch,
+    RowId, ScalarType, Schema, SchemaUpdate, Value, WriteConditions, abbreviate_text, ensure_input,
 };
 
 /// One atomic write. `delete_filter` applies first, then `filter_patch`, and then the operations that name ids.
@@ -46,6 +46,19 @@ impl WriteRequest {
             + self.filter_patch.as_ref().map_or(0, |patch| patch.filter.get_memory_bytes())
             + self.conditions.get_memory_bytes()
             + self.get_patch_bytes()
+    }
+
+    /// Returns the memory for building the text indexes of the upserts in a namespace with the `current` schema.
+    pub fn estimate_text_build_bytes(&self, current: Option<&Schema>) -> usize {
+        let attributes = current.iter().flat_map(|schema| &schema.attributes).chain(&self.schema.attributes);
+        let attributes = attributes.filter(|(_, attribute)| !attribute.text.get_indexes().is_empty());
+        let estimate_bytes = |(name, attribute): (&String, &AttributeSchema)| {
+            let factor = attribute.text.get_indexes().estimate_build_factor() as usize;
+            let rows = self.upserts.attributes.iter();
+            let strings = rows.filter_map(|row| row.get(name)).flat_map(Value::list_strings);
+            factor * strings.map(str::len).sum::<usize>()
+        };
+        attributes.collect::<BTreeMap<_, _>>().into_iter().map(estimate_bytes).sum()
     }
 
     fn get_patch_bytes(&self) -> usize {

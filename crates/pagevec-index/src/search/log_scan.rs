@@ -6,7 +6,9 @@ use super::context::Context;
 use super::pool::Pool;
 use super::segment_scan::{ScanCache, SegmentScan};
 use super::{ScanQuery, SearchBackend};
-use crate::{Extent, Filter, FormatError, LogEntry, LogIndex, PageLister, PageStage, SegmentData};
+use crate::{
+    Extent, Filter, FormatError, LogEntry, LogIndex, PageLister, PageStage, PatternScan, SegmentData,
+};
 
 /// The state after scanning a prefix of the log, in commit order.
 #[derive(Debug)]
@@ -30,7 +32,7 @@ pub(super) async fn load_log_segments<B: SearchBackend>(
         data
     };
     let mut segments = Vec::from_iter(entries.iter().map(create_data));
-    for stage in [PageStage::Filter, PageStage::Postings, PageStage::Strings] {
+    for stage in [PageStage::Filter, PageStage::Postings] {
         let extents: Vec<_> =
             segments.iter().map(|data| filter.list_pages(stage, data)).collect::<Result<_, _>>()?;
         if extents.iter().all(Vec::is_empty) {
@@ -41,7 +43,14 @@ pub(super) async fn load_log_segments<B: SearchBackend>(
             data.pages.extend(pages.by_ref().take(extents.len()));
         }
     }
-    Ok(segments)
+    let Some(filter) = filter.get_pattern_filter(PageStage::Strings).cloned() else { return Ok(segments) };
+    let backend = context.backend;
+    let mut scan = backend.compute_heavy(move || PatternScan::new(&filter, segments)).await?;
+    while let Some(extents) = scan.list_next_pages(PatternScan::DEFAULT_GROUP_BYTES) {
+        let pages = backend.load_pages(extents).await?;
+        scan = backend.compute_heavy(move || scan.match_pages(&pages)).await?;
+    }
+    Ok(scan.into_segments())
 }
 
 impl LogScan {

@@ -47,6 +47,10 @@ impl PageLister for ScanQuery {
             _ => self.get_filter().list_pages(stage, data),
         }
     }
+
+    fn get_filter(&self) -> Option<&Filter> {
+        self.get_filter()
+    }
 }
 
 impl ScanQuery {

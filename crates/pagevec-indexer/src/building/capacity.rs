@@ -2,6 +2,7 @@
 
 use pagevec_catalog::Layout;
 use pagevec_cluster::{Member, Role};
+use pagevec_index::{Schema, estimate_text_build_factor};
 use pagevec_serving::MEMORY_FILL_RATIO;
 use pagevec_serving::state::Manifest;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,9 @@ const MAX_SEGMENT_BYTES: f64 = (256 << 20) as f64;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Capacity {
     pub dimension: usize,
+    /// See [`estimate_text_build_factor`].
+    #[serde(default)]
+    pub text_factor: u64,
     pub row_count: u64,
     pub build_bytes: u64,
     pub segment_row_count: usize,
@@ -41,7 +45,8 @@ pub struct Capacity {
 impl Capacity {
     /// Returns how many runs of full capacity `size` amounts to.
     pub fn measure_load(&self, size: Size) -> f64 {
-        let memory_load = size.estimate_build_bytes(self.dimension) as f64 / self.build_bytes as f64;
+        let memory_load =
+            size.estimate_build_bytes(self.dimension, self.text_factor) as f64 / self.build_bytes as f64;
         memory_load.max(size.row_count as f64 / self.row_count as f64)
     }
 
@@ -83,14 +88,14 @@ pub fn compute_capacity(
     config: &IndexerConfig,
     members: &[Member],
     local_memory_bytes: u64,
-    dimension: usize,
+    schema: &Schema,
     manifest: &Manifest,
     added_row_count: u64,
 ) -> Capacity {
     let list_members = |role| members.iter().filter(move |member| member.role.includes(role));
     let query_nodes: Vec<_> = list_members(Role::Query).collect();
     let fleet_bytes = query_nodes.iter().map(|member| member.memory_bytes).sum::<u64>() as f64;
-    let row_bytes = estimate_row_bytes(config, dimension);
+    let row_bytes = estimate_row_bytes(config, schema.dimension);
     // Partitioned runs are in memory only while they have traffic.
     let run_bytes = Layout::Global
         .filter_runs(&manifest.runs)
@@ -106,7 +111,8 @@ pub fn compute_capacity(
     let is_full = spare_bytes < fleet_bytes * MEMORY_FILL_RATIO / 2.0;
     let node_row_count = (manifest.count_live_rows(&[]) + added_row_count) / query_nodes.len().max(1) as u64;
     Capacity {
-        dimension,
+        dimension: schema.dimension,
+        text_factor: estimate_text_build_factor(&schema.list_text_indexes()),
         row_count: fleet_row_count.min(config.max_run_row_count),
         build_bytes: (indexer_bytes as f64 * BUILD_MEMORY_FRACTION) as u64,
         segment_row_count: choose_segment_row_count(node_row_count, row_bytes, is_full)

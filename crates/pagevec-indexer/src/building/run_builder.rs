@@ -13,7 +13,7 @@ use pagevec_catalog::{
 use pagevec_cluster::Cluster;
 use pagevec_error::Result;
 use pagevec_index::build::LayoutOptions;
-use pagevec_index::{Basis, ExactQuery, RunInfo, RunOptions, Schema};
+use pagevec_index::{Basis, ExactQuery, RunInfo, RunOptions, Schema, estimate_text_build_factor};
 use pagevec_serving::state::Run;
 use pagevec_serving::{LoadedIndex, LoadedVersion};
 use parking_lot::Mutex;
@@ -162,11 +162,13 @@ impl RunBuilder {
             lost_splitter_ids: Vec::new(),
             ground_truth: plan.ground_truth.clone(),
         };
-        let build_bytes = self.compute_capacity(&input.index, input.added_row_count).build_bytes;
+        let build_bytes =
+            self.compute_capacity(&input.schema, &input.index, input.added_row_count).build_bytes;
         let build = Build {
             steps,
             current_capacity: Capacity {
                 build_bytes: build_bytes.min(plan.capacity.build_bytes),
+                text_factor: estimate_text_build_factor(&plan.options.text_indexes),
                 ..plan.capacity
             },
             min_basis_run_row_count: self.config.min_basis_row_count / 16,
@@ -188,11 +190,10 @@ impl RunBuilder {
     }
 
     /// Returns the limits on new runs when `added_row_count` rows join those of `index`.
-    pub fn compute_capacity(&self, index: &LoadedIndex, added_row_count: u64) -> Capacity {
+    pub fn compute_capacity(&self, schema: &Schema, index: &LoadedIndex, added_row_count: u64) -> Capacity {
         let (members, memory_bytes) =
             (self.cluster.get_members(), self.cluster.get_local_member().memory_bytes);
-        let dimension = index.view.get_dimension();
-        compute_capacity(&self.config, &members, memory_bytes, dimension, &index.manifest, added_row_count)
+        compute_capacity(&self.config, &members, memory_bytes, schema, &index.manifest, added_row_count)
     }
 
     async fn plan_build(
@@ -206,7 +207,7 @@ impl RunBuilder {
             .validator
             .prepare_ground_truth(&steps.artifacts, index, validation_set, sources, *added_row_count)
             .await?;
-        let capacity = self.compute_capacity(index, *added_row_count);
+        let capacity = self.compute_capacity(&input.schema, index, *added_row_count);
         let chunk_bytes = self.config.max_partition_input_bytes.min(capacity.get_partition_bytes());
         let sample = SampleRequest {
             sources: sources.to_vec(),

@@ -44,10 +44,11 @@ impl Size {
         sources.iter().map(|source| source.size).sum()
     }
 
-    /// Returns the peak memory of building a run of this size.
-    pub fn estimate_build_bytes(self, dimension: usize) -> u64 {
+    /// Returns the peak memory of building a run of this size. See
+    /// [`pagevec_index::estimate_text_build_factor`] for `text_factor`.
+    pub fn estimate_build_bytes(self, dimension: usize, text_factor: u64) -> u64 {
         let attribute_bytes = self.byte_count.saturating_sub(self.row_count * 4 * dimension as u64);
-        self.row_count * estimate_build_bytes_per_row(dimension) as u64 + 2 * attribute_bytes
+        self.row_count * estimate_build_bytes_per_row(dimension) as u64 + (2 + text_factor) * attribute_bytes
     }
 }
 

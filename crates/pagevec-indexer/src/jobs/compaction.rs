@@ -51,7 +51,7 @@ impl MaintenanceJob for CompactionJob {
         let JobLauncher { version, now_ms, factory, .. } = *launcher;
         let JobFactory { services, term, locks, .. } = factory;
         let index = &version.index;
-        let capacity = services.run_builder.compute_capacity(index, 0);
+        let capacity = services.run_builder.compute_capacity(version.get_schema(), index, 0);
         let list_busy_ids = || {
             index.manifest.runs.iter().map(|run| run.id).filter(|&id| locks.borrow().is_locked(id)).collect()
         };

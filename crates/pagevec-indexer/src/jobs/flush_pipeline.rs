@@ -154,7 +154,11 @@ async fn build_range(job: &Job, range: LogRange) -> Result<Option<BuildOutput>> 
         return Ok(None);
     };
     let size = Size::from_sources(&sources);
-    if !job.run_builder.compute_capacity(&range.snapshot.index, size.row_count).fits(size) {
+    if !job
+        .run_builder
+        .compute_capacity(range.snapshot.get_schema(), &range.snapshot.index, size.row_count)
+        .fits(size)
+    {
         return Ok(None);
     }
     build_flushed_runs(job, range.snapshot, sources, range.is_large).await.map(Some)

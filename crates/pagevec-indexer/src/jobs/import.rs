@@ -145,8 +145,10 @@ async fn build_runs(
     import_id: u64,
     part_count: u32,
 ) -> Result<(u64, BuildOutput)> {
-    let plan =
-        DeduplicationPlan::new(&job.config, job.run_builder.compute_capacity(&input.index, 0).build_bytes);
+    let plan = DeduplicationPlan::new(
+        &job.config,
+        job.run_builder.compute_capacity(&input.schema, &input.index, 0).build_bytes,
+    );
     let sources = list_import_sources(&job.steps, plan, import_id, part_count).await?;
     let row_count = Size::from_sources(&sources).row_count;
     let progress = job.term.namespace.get_state::<ImportProgress>().begin_build(import_id, row_count);

@@ -13,6 +13,7 @@ use pagevec_serving::state::Manifest;
 
 use super::context::{Job, JobMode};
 use super::maintenance_job::{JobLauncher, MaintenanceJob};
+use crate::building::capacity::Capacity;
 use crate::building::source::Source;
 use crate::building::step_runner::join_steps;
 use crate::building::worker::{RefitSplitter, SampleRequest};
@@ -56,11 +57,11 @@ fn list_sampled_runs(manifest: &Manifest, path: &[u16], region: Region) -> Vec<(
 async fn refit_region(
     job: &Job,
     index: &LoadedIndex,
+    capacity: &Capacity,
     path: &[u16],
     region: Region,
 ) -> Result<Option<ArtifactId>> {
     let Some(splitter_id) = region.splitter_id else { return Ok(None) };
-    let capacity = job.run_builder.compute_capacity(index, 0);
     let max_chunk_bytes = job.config.max_partition_input_bytes.min(capacity.get_partition_bytes());
     let runs = list_sampled_runs(&index.manifest, path, region);
     let create_sample = |child| {
@@ -80,9 +81,10 @@ async fn run_splitter_refit(job: Job, policy: CompactionPolicy, now_ms: u64) -> 
     let (index, next_delete_version) = (snapshot.index.clone(), find_next_delete_version(&snapshot.head));
     let manifest = index.manifest.clone();
     let next_delete_ms = snapshot.head.log.first().map_or(now_ms, |entry| entry.time_ms);
+    let capacity = job.run_builder.compute_capacity(snapshot.get_schema(), &index, 0);
     drop(snapshot);
     let regions = Vec::from_iter(list_stale_regions(&manifest, policy, now_ms));
-    let refits = regions.iter().map(|(path, region)| refit_region(&job, &index, path, **region));
+    let refits = regions.iter().map(|(path, region)| refit_region(&job, &index, &capacity, path, **region));
     let splitter_ids = join_steps(refits.collect()).await?;
     drop((index, pin));
     let resolve_edit = |base: Base| {

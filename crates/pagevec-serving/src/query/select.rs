@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use pagevec_error::{Error, Result};
+use pagevec_error::Result;
 use pagevec_index::{
-    Extent, Filter, LogMask, PageLister, PageStage, RowBatch, RowId, RowLocation, SegmentData, SelectMatch,
-    SelectMode, SelectQuery, SelectReply, decode_rows, execute_select, verify_records,
+    Extent, Filter, LogMask, PageLister, PageStage, PatternScan, RowBatch, RowId, RowLocation, SegmentData,
+    SelectMatch, SelectMode, SelectQuery, SelectReply, decode_rows, execute_select, verify_records,
 };
 use rustc_hash::FxHashMap;
 
@@ -122,18 +122,7 @@ impl QueryService {
             includes_log && log_query.get_positions().is_none_or(|positions| positions.contains_key(&id))
         };
         let entries = Vec::from_iter(version.log.get_entries().iter().filter(is_selected));
-        let log_segments = try_join_all(entries.into_iter().map(|entry| async {
-            let mut data = SegmentData::new(entry.index.get_segment().clone());
-            data.deleted.push(entry.superseded.clone());
-            for stage in PageStage::ALL {
-                let extents = log_query.list_pages(stage, &data)?;
-                if !extents.is_empty() {
-                    data.pages.extend(self.segment_client.load_pages(&namespace.name, extents).await?);
-                }
-            }
-            Ok::<_, Error>(data)
-        }))
-        .await?;
+        let log_segments = self.load_log_segments(namespace, entries, &log_query).await?;
         let log = version.log.clone();
         let (log_reply, (filter, log_mask)) = self
             .environment
@@ -156,6 +145,41 @@ impl QueryService {
         let run_query = SelectQuery { filter, mode: mode.clone() };
         let run_reply = self.segment_client.select_with_mask(&runs, run_query, log_mask).await?;
         Ok(SelectReply::merge(vec![run_reply, log_reply?], &mode))
+    }
+
+    /// Returns the segments of `entries`, with the pages that `query` needs.
+    async fn load_log_segments(
+        &self,
+        namespace: &Namespace,
+        entries: Vec<&pagevec_index::LogEntry>,
+        query: &SelectQuery,
+    ) -> Result<Vec<SegmentData>> {
+        let load_pages = |extents| self.segment_client.load_pages(&namespace.name, extents);
+        let mut segments = Vec::from_iter(entries.into_iter().map(|entry| SegmentData {
+            deleted: vec![entry.superseded.clone()],
+            ..SegmentData::new(entry.index.get_segment().clone())
+        }));
+        for stage in PageStage::ALL {
+            let mut loads = Vec::new();
+            for data in &mut segments {
+                let extents = query.list_pages(stage, data)?;
+                if !extents.is_empty() {
+                    loads
+                        .push(async move { load_pages(extents).await.map(|pages| data.pages.extend(pages)) });
+                }
+            }
+            try_join_all(loads).await?;
+            if let Some(filter) = query.get_pattern_filter(stage).cloned() {
+                let environment = &self.environment;
+                let mut scan = environment.compute_heavy(move || PatternScan::new(&filter, segments)).await?;
+                while let Some(extents) = scan.list_next_pages(PatternScan::DEFAULT_GROUP_BYTES) {
+                    let pages = load_pages(extents).await?;
+                    scan = environment.compute_heavy(move || scan.match_pages(&pages)).await?;
+                }
+                segments = scan.into_segments();
+            }
+        }
+        Ok(segments)
     }
 }
 

@@ -134,6 +134,36 @@ impl CpuScheduler {
         result.await
     }
 
+    /// Runs `work` on a compute thread like one slice, and adds its cost to `cost`.
+    pub async fn run_step<T: Send + 'static>(
+        self: &Arc<Self>,
+        tag: SchedulingTag,
+        arrival_time: Instant,
+        cost: &mut SubqueryCost,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let scheduler = self.clone();
+        let step = async move {
+            let wait_start_time = Instant::now();
+            let _turn = scheduler.foreground_queue.wait_for_turn(tag, arrival_time).await;
+            let queue_delay = wait_start_time.elapsed();
+            let environment = scheduler.environment.clone();
+            let measure_work = move || {
+                let start_time = environment.get_thread_cpu_time();
+                let output = work();
+                (output, queue_delay, environment.get_thread_cpu_time().saturating_sub(start_time))
+            };
+            scheduler.environment.compute(measure_work).await
+        };
+        // As in `finish_computation`.
+        let (task, result) = step.remote_handle();
+        tokio::spawn(self.environment.bind_task(task));
+        let (output, queue_delay, cpu_time) = result.await;
+        cost.queue_delay += queue_delay;
+        cost.cpu_time += cpu_time;
+        output
+    }
+
     async fn run_slices<O: SegmentOperation>(
         &self,
         mut computation: Computation<O>,

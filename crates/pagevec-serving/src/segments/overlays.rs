@@ -52,6 +52,10 @@ impl RunSet {
 pub struct PatchLookup;
 
 impl PageLister for PatchLookup {
+    fn get_filter(&self) -> Option<&Filter> {
+        None
+    }
+
     fn list_pages(&self, _: PageStage, _: &SegmentData) -> Result<Vec<Extent>, FormatError> {
         Ok(Vec::new())
     }
@@ -63,10 +67,6 @@ impl SegmentOperation for PatchLookup {
     type Task = Vec<(usize, u32)>;
     /// The caller's index and the patch of each row.
     type Output = Vec<(usize, Patch)>;
-
-    fn get_filter(&self) -> Option<&Filter> {
-        None
-    }
 
     fn list_used_attributes(&self) -> Option<BTreeSet<&str>> {
         None

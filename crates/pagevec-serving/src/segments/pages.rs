@@ -254,6 +254,22 @@ impl PageLoader {
         .await
     }
 
+    /// Like [`Self::load_pages`], but adds no page to the cache.
+    pub async fn read_pages(
+        self: &Arc<Self>,
+        namespace: &NamespaceKey,
+        extents: Vec<Extent>,
+    ) -> Result<Vec<Arc<SectionPage>>> {
+        let read_page = |extent| async move {
+            if let Some(page) = self.cache.get(&namespace.get_page_key(extent)) {
+                return Ok(page);
+            }
+            let decode = |extent: &Extent, bytes| Ok(SectionPage::decode(extent, bytes)?.into());
+            self.clone().read_page(namespace.name.clone(), extent, Priority::Query, decode).await
+        };
+        try_join_all(extents.into_iter().map(read_page)).await
+    }
+
     pub async fn load_page(
         self: &Arc<Self>,
         namespace: &NamespaceKey,

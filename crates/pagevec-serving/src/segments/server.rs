@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Extent, Filter, PageStage, ScanQuery, Segment, SegmentData};
+use pagevec_index::{Extent, Filter, PageStage, PatternScan, ScanQuery, Segment, SegmentData};
 use pagevec_storage::{Environment, Priority, Retention};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::Instant;
@@ -32,6 +32,9 @@ use crate::run_queue::RunQueueMonitor;
 const CONCURRENT_BATCH_COUNT: usize = 4;
 /// A batch takes at most this fraction of the cache's capacity, unless it is a single segment.
 const BATCH_CAPACITY_DIVISOR: u64 = 8 * CONCURRENT_BATCH_COUNT as u64;
+/// The strings of a batch are cached up to this fraction of the cache's capacity. More would evict all other transient
+/// pages, and then each other before their next use.
+const CACHED_SCAN_DIVISOR: u64 = CONCURRENT_BATCH_COUNT as u64;
 /// Subqueries beyond the limit on cold bytes that run in batches instead of being refused. One query can send a node
 /// several, when other replicas report misses.
 const MAX_OVERFLOW_SUBQUERY_COUNT: usize = 4;
@@ -52,6 +55,8 @@ struct LoadScope {
     priority: Priority,
     /// `None` for a search, which must not wait. A holder cannot wait again, so the first load sets the size.
     page_memory: Option<OnceCell<MemoryReservation>>,
+    /// That of the pattern scan.
+    cost: SubqueryCost,
 }
 
 /// An item, with its segment if that is resident.
@@ -156,7 +161,7 @@ impl SegmentServer {
             (!self.loader.has_room_for_cold_bytes(cold_bytes)).then(|| self.overflow_permits.try_acquire());
         // Without batches, a subquery whose own loads exceed `max_cold_bytes` would be refused on every attempt.
         let is_large = cold_bytes > self.loader.max_cold_bytes || matches!(overflow_permit, Some(Ok(_)));
-        // The strings of a segment can be much larger than the segment, and only batches reserve memory for pages.
+        // The strings of a segment can be much larger than the segment, and only batches limit their concurrency.
         let has_pattern = context.operation.get_filter().is_some_and(Filter::has_pattern);
         if is_long || is_large || has_pattern || (context.operation.is_background() && reply.has_loaded) {
             for Computation { outputs, cost, .. } in self.execute_in_batches(&context, accepted).await? {
@@ -165,8 +170,9 @@ impl SegmentServer {
                 reply.cost.queue_delay = reply.cost.queue_delay.max(cost.queue_delay);
             }
         } else if !accepted.is_empty() {
-            let scope = LoadScope { priority: Priority::Query, page_memory: None };
-            let inputs = self.load_inputs(&context, accepted, &scope).await?;
+            let mut scope =
+                LoadScope { priority: Priority::Query, page_memory: None, cost: SubqueryCost::default() };
+            let inputs = self.load_inputs(&context, accepted, &mut scope).await?;
             let is_heavy = context.operation.is_heavy();
             let is_short = !is_heavy
                 && inputs.len().saturating_mul(context.operation.estimate_task_cost())
@@ -218,12 +224,16 @@ impl SegmentServer {
         ))
     }
 
+    fn get_max_batch_bytes(&self) -> u64 {
+        self.config.max_batch_bytes.min(self.config.memory_bytes / BATCH_CAPACITY_DIVISOR)
+    }
+
     async fn execute_in_batches<O: SegmentOperation>(
         self: &Arc<Self>,
         context: &Context<O>,
         items: Vec<AcceptedItem<O>>,
     ) -> Result<Vec<Computation<O>>> {
-        let max_bytes = self.config.max_batch_bytes.min(self.config.memory_bytes / BATCH_CAPACITY_DIVISOR);
+        let max_bytes = self.get_max_batch_bytes();
         // The segments are looked up again per batch, so a waiting batch keeps no evicted page alive.
         let batches =
             pack_by_bytes(items.into_iter().map(|(item, _)| item), max_bytes, |item| item.page.memory_bytes);
@@ -237,14 +247,24 @@ impl SegmentServer {
                 let segment = self.loader.cache.get(&context.namespace.get_segment_key(item.page));
                 (item, segment)
             };
-            let scope = LoadScope { priority: Priority::Warming, page_memory: Some(OnceCell::new()) };
-            let inputs = self.load_inputs(context, batch.into_iter().map(look_up).collect(), &scope).await?;
+            let mut scope = LoadScope {
+                priority: Priority::Warming,
+                page_memory: Some(OnceCell::new()),
+                cost: SubqueryCost::default(),
+            };
+            let inputs =
+                self.load_inputs(context, batch.into_iter().map(look_up).collect(), &mut scope).await?;
             let load_end_time = Instant::now();
             let _execution = permit.execution_lock.lock().await;
             // Each output can have as many rows as the whole result.
             let mut computation = Computation::new(context.operation.clone(), inputs, false);
-            computation.cost.queue_delay = permit_delay + load_end_time.elapsed();
-            self.scheduler.finish_computation(computation, context.tag, context.arrival_time, false).await
+            computation.cost.queue_delay = permit_delay + scope.cost.queue_delay + load_end_time.elapsed();
+            let mut computation = self
+                .scheduler
+                .finish_computation(computation, context.tag, context.arrival_time, false)
+                .await?;
+            computation.cost.cpu_time += scope.cost.cpu_time;
+            Ok(computation)
         };
         futures::stream::iter(batches).map(execute_batch).buffered(CONCURRENT_BATCH_COUNT).try_collect().await
     }
@@ -253,7 +273,7 @@ impl SegmentServer {
         self: &Arc<Self>,
         context: &Context<O>,
         items: Vec<AcceptedItem<O>>,
-        scope: &LoadScope,
+        scope: &mut LoadScope,
     ) -> Result<Vec<Input<O>>> {
         let mut inputs = Vec::with_capacity(items.len());
         let mut incomplete_items = Vec::new();
@@ -269,8 +289,39 @@ impl SegmentServer {
         }
         for stage in PageStage::ALL {
             self.load_stage(context, stage, &mut inputs, scope).await?;
+            if context.operation.get_pattern_filter(stage).is_some() {
+                inputs = self.scan_patterns(context, inputs, &mut scope.cost).await?;
+            }
         }
         Ok(inputs)
+    }
+
+    /// Adds the matches of the filter's patterns to `inputs`. It holds one batch's worth of strings at a time.
+    async fn scan_patterns<O: SegmentOperation>(
+        &self,
+        &Context { ref namespace, ref operation, tag, arrival_time, .. }: &Context<O>,
+        inputs: Vec<Input<O>>,
+        cost: &mut SubqueryCost,
+    ) -> Result<Vec<Input<O>>> {
+        let (tasks, segments): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
+        let operation = operation.clone();
+        let begin_scan =
+            move || PatternScan::new(operation.get_filter().expect("it has a pattern"), segments);
+        let mut scan = self.scheduler.run_step(tag, arrival_time, cost, begin_scan).await?;
+        let is_cacheable = scan.count_pending_bytes() <= self.config.memory_bytes / CACHED_SCAN_DIVISOR;
+        while let Some(extents) = scan.list_next_pages(self.get_max_batch_bytes()) {
+            let byte_count = extents.iter().map(|extent| extent.length as usize).sum();
+            let memory = self.loader.memory_pool.wait_for_bytes(MemoryClass::Scan, byte_count).await;
+            let pages = if is_cacheable {
+                self.loader.load_pages(namespace, extents).await?
+            } else {
+                self.loader.read_pages(namespace, extents).await?
+            };
+            // A running computation outlives a cancelled subquery, and so does its memory.
+            let match_pages = move || scan.match_pages(&pages).inspect(|_| drop(memory));
+            scan = self.scheduler.run_step(tag, arrival_time, cost, match_pages).await?;
+        }
+        Ok(tasks.into_iter().zip(scan.into_segments()).collect())
     }
 
     /// Adds the pages of `stage` to `inputs`.
@@ -285,9 +336,7 @@ impl SegmentServer {
         let mut loads = Vec::new();
         let mut load_bytes = 0;
         for (_, data) in inputs {
-            let extents = if operation.has_costly_page_list(stage, data)
-                || (has_pattern && stage == PageStage::Strings)
-            {
+            let extents = if operation.has_costly_page_list(stage, data) {
                 let operation = operation.clone();
                 let data = data.clone();
                 self.environment.compute(move || operation.list_pages(stage, &data)).await?
@@ -305,10 +354,10 @@ impl SegmentServer {
             }
         }
         if !loads.is_empty() {
-            // The pages stay in memory until the items are executed, even if the cache evicts them. The strings of a
-            // pattern are much larger than the pages before them, so they set the size of the reservation.
+            // The pages stay in memory until the items are executed, even if the cache evicts them. A pattern scan
+            // waits for memory, so no reservation precedes it.
             if let Some(memory) =
-                scope.page_memory.as_ref().filter(|_| !has_pattern || stage >= PageStage::Strings)
+                scope.page_memory.as_ref().filter(|_| !has_pattern || stage > PageStage::Strings)
             {
                 memory
                     .get_or_init(|| self.loader.memory_pool.wait_for_bytes(MemoryClass::Scan, load_bytes))
@@ -333,7 +382,11 @@ impl SegmentServer {
         let stored = deletes.stored.map(|artifact_id| cache.get(&namespace.get_deletes_key(artifact_id)));
         let deleted = stored.into_iter().chain(deletes.pending.clone().map(Some)).collect::<Option<_>>()?;
         let pages = item.overlay_pages.iter().map(|&extent| cache.get(&namespace.get_page_key(extent)));
-        Some(SegmentData { segment: segment.clone(), deleted, pages: pages.collect::<Option<_>>()? })
+        Some(SegmentData {
+            deleted,
+            pages: pages.collect::<Option<_>>()?,
+            ..SegmentData::new(segment.clone())
+        })
     }
 
     async fn load_input<O: SegmentOperation>(
@@ -362,6 +415,6 @@ impl SegmentServer {
         let (segment, mut deleted, pages) =
             futures::future::try_join3(load_segment, load_deletes, load_overlay).await?;
         deleted.extend(deletes.pending.clone());
-        Ok((item.task, SegmentData { segment, deleted, pages }))
+        Ok((item.task, SegmentData { deleted, pages, ..SegmentData::new(segment) }))
     }
 }

@@ -33,8 +33,6 @@ pub trait SegmentOperation: PageLister + Serialize + DeserializeOwned + Send + S
     type Task: Serialize + DeserializeOwned + Clone + Send + Sync + 'static;
     type Output: Serialize + DeserializeOwned + Send + 'static;
 
-    fn get_filter(&self) -> Option<&Filter>;
-
     /// The attributes whose overlay pages the owner must supply. `None` stands for all.
     fn list_used_attributes(&self) -> Option<BTreeSet<&str>>;
 
@@ -82,10 +80,6 @@ impl SegmentOperation for ScanQuery {
 
     fn count_scanned_codes(output: &ScanReply) -> u64 {
         output.list_visits().map(|(_, _, code_count)| code_count).sum()
-    }
-
-    fn get_filter(&self) -> Option<&Filter> {
-        self.get_filter()
     }
 
     fn list_used_attributes(&self) -> Option<BTreeSet<&str>> {
@@ -147,6 +141,10 @@ impl PageLister for MaskedSelect {
         }
     }
 
+    fn get_filter(&self) -> Option<&Filter> {
+        self.query.filter.as_ref()
+    }
+
     fn has_costly_page_list(&self, stage: PageStage, data: &SegmentData) -> bool {
         self.is_long() && self.query.has_costly_page_list(stage, data)
     }
@@ -157,10 +155,6 @@ impl SegmentOperation for MaskedSelect {
     /// Empty for a whole segment.
     type Task = Vec<IdProbe>;
     type Output = SelectReply;
-
-    fn get_filter(&self) -> Option<&Filter> {
-        self.query.filter.as_ref()
-    }
 
     fn list_used_attributes(&self) -> Option<BTreeSet<&str>> {
         let mut names = self.query.filter.as_ref().map(Filter::list_attribute_names).unwrap_or_default();

@@ -222,12 +222,20 @@ impl CommitClient {
         // An object that has left the log is garbage, so only calls with the same base may commit it.
         upload.take_if(|upload| upload.may_be_committed);
         loop {
+            let sent_operation = upload.as_ref().map_or(&operation, |upload| &upload.operation);
+            let text_build_bytes = match &**sent_operation {
+                Operation::Write(write) => {
+                    write.estimate_text_build_bytes(namespace.get_newest_head().schema.as_ref())
+                }
+                _ => 0,
+            };
             let request = Commit {
                 namespace: namespace.name.clone(),
                 request_id,
                 base_version,
                 min_version: namespace.get_min_version(),
-                operation: upload.as_ref().map_or(&operation, |upload| &upload.operation).clone(),
+                operation: sent_operation.clone(),
+                text_build_bytes,
                 identity,
                 timeout: deadline.saturating_duration_since(Instant::now()),
             };

@@ -31,7 +31,9 @@ use super::log_encoder::LogEncoder;
 use super::log_uploader::find_bulk_write;
 use super::operation::Operation;
 use super::protocol::{Commit, CommitReply, Committed};
-use super::queue::{DrainEstimator, Pending, WRITE_COPY_COUNT, sort_requests, take_group};
+use super::queue::{
+    DrainEstimator, Pending, WRITE_COPY_COUNT, WriteSize, reserve_commit_memory, sort_requests, take_group,
+};
 use super::target_resolver::TargetResolver;
 use super::transfer::{AdmittedWrite, WriteLeases, advance_tracked_bases};
 use crate::artifacts::Artifacts;
@@ -94,12 +96,12 @@ impl Committer {
         }
         let memory = match &*request.operation {
             Operation::Write(write) => {
-                let Commit { request_id, base_version, .. } = request;
+                let Commit { request_id, base_version, text_build_bytes, .. } = request;
                 let admission = match namespace.get_state::<WriteLeases>().take_lease(request_id) {
                     Some(admitted) => Ok(admitted),
                     None => {
-                        self.admit_write(&namespace, request_id, base_version, write.get_memory_bytes())
-                            .await?
+                        let size = WriteSize { memory_bytes: write.get_memory_bytes(), text_build_bytes };
+                        self.admit_write(&namespace, request_id, base_version, size).await?
                     }
                 };
                 let AdmittedWrite { base, memory } = match admission {
@@ -115,10 +117,9 @@ impl Committer {
         self.queue_request(namespace, request, memory, deadline).await
     }
 
-    pub(super) async fn reserve_write_memory(&self, write_bytes: usize) -> Result<MemoryReservation> {
-        let byte_count = REQUEST_OVERHEAD_BYTES + WRITE_COPY_COUNT * write_bytes;
-        self.memory_pool.check_size(byte_count)?;
-        self.memory_pool.reserve_bytes(MemoryClass::Commit, byte_count).await
+    pub(super) async fn reserve_write_memory(&self, size: WriteSize) -> Result<MemoryReservation> {
+        let byte_count = REQUEST_OVERHEAD_BYTES + WRITE_COPY_COUNT * size.memory_bytes;
+        reserve_commit_memory(&self.memory_pool, byte_count, size.text_build_bytes).await
     }
 
     pub(super) async fn queue_request(

@@ -17,11 +17,11 @@ use tokio::sync::Semaphore;
 use super::log_encoder::LogEncoder;
 use super::log_merge::AcceptedWrite;
 use super::operation::Operation;
-use super::queue::WRITE_COPY_COUNT;
+use super::queue::{WRITE_COPY_COUNT, reserve_commit_memory};
 use crate::artifacts::Artifacts;
 use crate::head::HeadReader;
 use crate::limits::Limits;
-use crate::memory_pool::{MemoryClass, MemoryPool};
+use crate::memory_pool::MemoryPool;
 use crate::namespace::Namespace;
 use crate::state::Head;
 use crate::versions::{LogFetcher, make_upload_nonce};
@@ -127,8 +127,9 @@ impl LogUploader {
         let Some(job) = head.find_newest_upload_job().filter(|_| has_spare_entry) else { return Ok(None) };
         // The caller has reserved the request.
         let byte_count = (WRITE_COPY_COUNT - 1) * write_bytes;
-        self.memory_pool.check_size(byte_count)?;
-        let _memory = self.memory_pool.reserve_bytes(MemoryClass::Commit, byte_count).await?;
+        let text_build_bytes =
+            operation.get_write().map_or(0, |write| write.estimate_text_build_bytes(head.schema.as_ref()));
+        let _memory = reserve_commit_memory(&self.memory_pool, byte_count, text_build_bytes).await?;
         let upload_number = self.upload_count.fetch_add(1, Ordering::Relaxed);
         let encoder = LogEncoder {
             name: namespace.name.clone(),

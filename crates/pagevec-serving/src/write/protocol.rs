@@ -24,6 +24,8 @@ pub struct Commit {
     /// The commit fails if the head is older than this.
     pub min_version: u64,
     pub operation: Arc<Operation>,
+    /// The memory for building the text indexes of a write, by the newest schema that the sender knows.
+    pub text_build_bytes: usize,
     pub identity: Option<WriteIdentity>,
     /// How long the sender waits for the reply.
     pub timeout: Duration,

@@ -8,18 +8,38 @@ use pagevec_catalog::{ArtifactId, Receipt, RequestStatus};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{RowId, WriteRequest};
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::operation::{Control, Operation};
 use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
 use crate::limits::Limits;
-use crate::memory_pool::MemoryReservation;
+use crate::memory_pool::{MemoryClass, MemoryPool, MemoryReservation};
 use crate::state::{Head, StoredHead};
 
 const MAX_GROUP_REQUEST_COUNT: usize = 256;
 /// A write exists as the request, as its validated copy and in the log object.
 pub const WRITE_COPY_COUNT: usize = 3;
+
+/// What the memory of a write is reserved by.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct WriteSize {
+    pub memory_bytes: usize,
+    /// See [`Commit::text_build_bytes`].
+    pub text_build_bytes: usize,
+}
+
+/// Reserves `byte_count` and `text_build_bytes`. Few texts reach that upper bound, so it refuses no write.
+pub async fn reserve_commit_memory(
+    pool: &Arc<MemoryPool>,
+    byte_count: usize,
+    text_build_bytes: usize,
+) -> Result<MemoryReservation> {
+    pool.check_size(byte_count)?;
+    let total_bytes = (byte_count + text_build_bytes).min(pool.get_max_reservation_bytes());
+    pool.reserve_bytes(MemoryClass::Commit, total_bytes.max(byte_count)).await
+}
 const AVERAGED_SWAP_COUNT: usize = 16;
 /// A write is refused if it would take more than this share of its remaining time.
 const MAX_EXPECTED_TIME_SHARE: f64 = 5.0 / 6.0;

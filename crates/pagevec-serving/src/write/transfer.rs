@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use super::committer::Committer;
 use super::operation::Operation;
 use super::protocol::{Commit, CommitReply, Committed};
+use super::queue::WriteSize;
 use crate::lease::{LeaseTable, SENDER_RESPONSE_TIMEOUT, call_with_renewals};
 use crate::memory_pool::MemoryReservation;
 use crate::namespace::Namespace;
@@ -37,7 +38,7 @@ pub(super) struct AnnounceWrite {
     min_version: u64,
     identity: Option<WriteIdentity>,
     sender_id: NodeId,
-    memory_bytes: usize,
+    size: WriteSize,
     timeout: Duration,
 }
 
@@ -139,7 +140,7 @@ impl CommitSender {
         if permit.is_ok() {
             return self.cluster.call(committer, request, timeout).await;
         }
-        let Commit { request_id, base_version, min_version, identity, .. } = request;
+        let Commit { request_id, base_version, min_version, identity, text_build_bytes, .. } = request;
         self.announced_writes.lock().insert(request_id, request.operation.clone());
         scopeguard::defer! { self.announced_writes.lock().remove(&request_id); }
         let (namespace, sender_id) = (request.namespace.clone(), self.cluster.get_local_member().id);
@@ -150,7 +151,7 @@ impl CommitSender {
             min_version,
             identity,
             sender_id,
-            memory_bytes,
+            size: WriteSize { memory_bytes, text_build_bytes },
             timeout,
         };
         let deadline = Instant::now() + timeout;
@@ -253,16 +254,16 @@ impl Committer {
         Ok(base)
     }
 
-    /// Reserves the memory for a write of `write_bytes`. Returns the reply instead if a stored head decides the request.
+    /// Reserves the memory for a write of `size`. Returns the reply instead if a stored head decides the request.
     pub(super) async fn admit_write(
         &self,
         namespace: &Namespace,
         request_id: u64,
         base_version: u64,
-        write_bytes: usize,
+        size: WriteSize,
     ) -> Result<Result<AdmittedWrite, Box<CommitReply>>> {
         Ok(match self.track_base(namespace, request_id, base_version) {
-            Ok(base) => Ok(AdmittedWrite { base, memory: self.reserve_write_memory(write_bytes).await? }),
+            Ok(base) => Ok(AdmittedWrite { base, memory: self.reserve_write_memory(size).await? }),
             Err(reply) => Err(reply),
         })
     }
@@ -271,16 +272,15 @@ impl Committer {
         self: Arc<Self>,
         announcement: AnnounceWrite,
     ) -> Result<Option<CommitReply>> {
-        let AnnounceWrite {
-            request_id, base_version, min_version, identity, sender_id, memory_bytes, ..
-        } = announcement;
+        let AnnounceWrite { request_id, base_version, min_version, identity, sender_id, size, .. } =
+            announcement;
         let deadline = Instant::now() + announcement.timeout;
         let namespace = self.namespaces.open(&announcement.namespace)?;
         namespace.observe_published_version(min_version);
         let sender = self.cluster.get_members().iter().find(|member| member.id == sender_id).cloned();
         let Some(sender) = sender else { return Ok(None) };
         let AdmittedWrite { base, memory } =
-            match self.admit_write(&namespace, request_id, base_version, memory_bytes).await? {
+            match self.admit_write(&namespace, request_id, base_version, size).await? {
                 Ok(write) => write,
                 Err(reply) => return Ok(Some(*reply)),
             };
@@ -295,6 +295,7 @@ impl Committer {
             base_version,
             min_version,
             operation,
+            text_build_bytes: size.text_build_bytes,
             identity,
             timeout: announcement.timeout,
         };
@@ -305,9 +306,9 @@ impl Committer {
         self: Arc<Self>,
         AcquireLease(announcement): AcquireLease,
     ) -> Result<Option<CommitReply>> {
-        let AnnounceWrite { namespace, request_id, base_version, memory_bytes, .. } = announcement;
+        let AnnounceWrite { namespace, request_id, base_version, size, .. } = announcement;
         let namespace = self.namespaces.open(&namespace)?;
-        let write = match self.admit_write(&namespace, request_id, base_version, memory_bytes).await? {
+        let write = match self.admit_write(&namespace, request_id, base_version, size).await? {
             Ok(write) => write,
             Err(reply) => return Ok(Some(*reply)),
         };

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{fill_low_bits, iterate_set_bits};
 
 /// Bit `i % 64` of word `i / 64` is row `i`. Rows beyond the last word are absent.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct RowMask {
     pub words: Vec<u64>,
 }

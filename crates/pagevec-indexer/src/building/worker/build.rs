@@ -6,7 +6,8 @@ use futures::{StreamExt, stream};
 use pagevec_cluster::Rpc;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
-    ExactQuery, Metric, NeighborList, RunInfo, RunOptions, find_exact_neighbors, stream_run,
+    ExactQuery, Metric, NeighborList, RunInfo, RunOptions, estimate_text_build_factor, find_exact_neighbors,
+    stream_run,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -42,8 +43,8 @@ pub async fn build_run(worker: Arc<Worker>, request: BuildRun) -> Result<Option<
     let BuildRun { header, sources, dimension, metric, mut options, validation_queries } = request;
     options.buffer_bytes = worker.budget.get_transfer_bytes() as usize;
     let (size, part_bytes) = (Size::from_sources(&sources), options.get_part_bytes() as u64);
-    let (build_bytes, max_build_bytes) =
-        (size.estimate_build_bytes(dimension), worker.budget.get_build_bytes());
+    let build_bytes = size.estimate_build_bytes(dimension, estimate_text_build_factor(&options.text_indexes));
+    let max_build_bytes = worker.budget.get_build_bytes();
     // This node joined after the step was sized. Another one takes it, or the next attempt of the job divides it.
     if size.row_count > 1 && build_bytes > max_build_bytes {
         let message =

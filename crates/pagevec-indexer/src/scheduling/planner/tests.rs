@@ -5,7 +5,7 @@ use super::*;
 use crate::scheduling::key_conversion::plan_key_conversion;
 
 const CAPACITY: Capacity =
-    Capacity { dimension: 1, row_count: 1500, build_bytes: u64::MAX, segment_row_count: 1 };
+    Capacity { dimension: 1, text_factor: 0, row_count: 1500, build_bytes: u64::MAX, segment_row_count: 1 };
 
 const POLICY: CompactionPolicy = CompactionPolicy {
     purged_version: None,

@@ -1,0 +1,100 @@
+//! Tests the patterns of a filter on one group of pages at a time, since the strings of a segment can exceed the memory
+//! of its host.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use super::text_pages::TextPage;
+use super::{Extent, FormatError, SectionPage, SegmentData};
+use crate::Filter;
+use crate::rows::{RowMask, TextCondition, TextMatcher};
+
+/// The result of one pattern in one segment.
+#[derive(Clone, Debug)]
+pub struct PatternMatches {
+    pub(super) condition: Arc<TextCondition>,
+    /// Has only matches, and all matches that can change the filter's result.
+    pub(super) rows: RowMask,
+}
+
+struct PatternTask {
+    segment_index: usize,
+    candidates: RowMask,
+    matches: PatternMatches,
+}
+
+/// The work of [`PageStage::Strings`](super::PageStage::Strings). Its host loads the pages of
+/// [`Self::list_next_pages`] and passes them to [`Self::match_pages`], until none remain.
+pub struct PatternScan {
+    segments: Vec<SegmentData>,
+    tasks: Vec<PatternTask>,
+    /// Each page with the indexes of the `tasks` that need it.
+    pending_pages: VecDeque<(Extent, Vec<usize>)>,
+}
+
+impl PatternScan {
+    /// The size of a group of pages for a host without a limit of its own.
+    pub const DEFAULT_GROUP_BYTES: u64 = 4 << 20;
+
+    /// Evaluates the other conditions of `filter`. `segments` must have the pages of the earlier stages.
+    pub fn new(filter: &Filter, segments: Vec<SegmentData>) -> Result<Self, FormatError> {
+        let mut tasks = Vec::new();
+        let mut task_indexes_by_page = BTreeMap::<Extent, Vec<usize>>::new();
+        for (segment_index, data) in segments.iter().enumerate() {
+            for (condition, candidates) in data.list_pattern_candidates(filter)? {
+                data.check_backfill(condition)?;
+                for extent in data.segment.list_string_pages(&condition.attribute, &candidates) {
+                    task_indexes_by_page.entry(extent).or_default().push(tasks.len());
+                }
+                let rows = RowMask::from_words(data.segment.get_row_count() as usize, |_| 0);
+                let matches = PatternMatches { condition: condition.clone(), rows };
+                tasks.push(PatternTask { segment_index, candidates, matches });
+            }
+        }
+        Ok(Self { segments, tasks, pending_pages: task_indexes_by_page.into_iter().collect() })
+    }
+
+    /// Returns the size of the pages that remain.
+    pub fn count_pending_bytes(&self) -> u64 {
+        self.pending_pages.iter().map(|(extent, _)| extent.length).sum()
+    }
+
+    /// Returns the next pages, which have at most `max_bytes` unless there is only one, or `None` at the end.
+    pub fn list_next_pages(&self, max_bytes: u64) -> Option<Vec<Extent>> {
+        let mut extents = self.pending_pages.iter().map(|&(extent, _)| extent);
+        let first_extent = extents.next()?;
+        let mut byte_count = first_extent.length;
+        let further_extents = extents.take_while(|extent| {
+            byte_count += extent.length;
+            byte_count <= max_bytes
+        });
+        Some([first_extent].into_iter().chain(further_extents).collect())
+    }
+
+    /// Tests the patterns on `pages`, which are the first of [`Self::list_next_pages`], in the same order.
+    pub fn match_pages(mut self, pages: &[Arc<SectionPage>]) -> Result<Self, FormatError> {
+        for (page, (extent, task_indexes)) in pages.iter().zip(self.pending_pages.drain(..pages.len())) {
+            let Some(TextPage::Strings(strings)) = page.get_text() else {
+                return Err(FormatError::new(&extent, "expected a page of strings"));
+            };
+            for task_index in task_indexes {
+                let PatternTask { segment_index, candidates, matches } = &mut self.tasks[task_index];
+                if let TextMatcher::Pattern(pattern) =
+                    self.segments[*segment_index].compile_condition(&matches.condition)?
+                {
+                    strings.match_rows(pattern, candidates, &mut matches.rows);
+                }
+            }
+        }
+        Ok(self)
+    }
+
+    /// Returns the segments with their [`SegmentData::pattern_matches`].
+    pub fn into_segments(mut self) -> Vec<SegmentData> {
+        assert!(self.pending_pages.is_empty(), "{} pages are not scanned", self.pending_pages.len());
+        for PatternTask { segment_index, matches, .. } in self.tasks {
+            self.segments[segment_index].pattern_matches.push(matches);
+        }
+        self.segments
+    }
+}
