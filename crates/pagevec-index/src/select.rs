@@ -9,7 +9,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::format::IdLimit;
-use crate::rows::{Key, RowMask, iterate_set_bits, retain_set_bits};
+use crate::rows::{Key, RowMask, fill_low_bits, iterate_set_bits, retain_set_bits};
 use crate::summary::KEY_BLOCK_ROW_COUNT;
 use crate::{
     AttributeOutput, AttributeReply, AttributeSelect, Extent, Filter, FormatError, ID_FIELD, IdColumn,
@@ -52,7 +52,9 @@ impl PageLister for SelectQuery {
     fn list_pages(&self, stage: PageStage, data: &SegmentData) -> Result<Vec<Extent>, FormatError> {
         if !self.has_costly_page_list(stage, data) {
             let mut pages = self.filter.as_ref().list_pages(stage, data)?;
-            if let SelectMode::Ranking(select) = &self.mode {
+            if let SelectMode::Ranking(select) = &self.mode
+                && stage <= PageStage::Postings
+            {
                 pages.extend(Some(&select.ranking.to_filter()).list_pages(stage, data)?);
             }
             return Ok(pages);
@@ -333,6 +335,7 @@ fn compute_live_matches(
     mask: &mut Vec<u64>,
 ) -> Result<(), FormatError> {
     let (first_position, row_count) = (data.segment.get_first_position(), data.segment.get_row_count());
+    let has_no_filter = filter.is_none();
     let all_rows = Filter::And(Vec::new());
     let filter = data.resolve_filter(filter.unwrap_or(&all_rows))?;
     let max_probe_count = MAX_PROBES_PER_BLOCK * row_count.div_ceil(KEY_BLOCK_ROW_COUNT) as usize;
@@ -340,6 +343,8 @@ fn compute_live_matches(
         && (1..=max_probe_count).contains(&probes.len())
     {
         evaluate_probes(&filter, ids, probes, mask);
+    } else if has_no_filter {
+        *mask = RowMask::from_words(row_count as usize, |rows| fill_low_bits(rows.len())).words;
     } else {
         filter.evaluate(0..if filter.matches_nothing() { 0 } else { row_count as usize }, mask);
     }

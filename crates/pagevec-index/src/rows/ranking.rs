@@ -148,6 +148,11 @@ impl Ranking {
         Filter::Or(self.clauses.iter().cloned().map(Filter::Text).collect())
     }
 
+    /// The ranking must be conformed.
+    pub fn count_tokens(&self) -> usize {
+        self.clauses.iter().map(|clause| clause.count_conditions()).sum()
+    }
+
     pub fn list_attribute_names(&self) -> impl Iterator<Item = &str> {
         self.clauses.iter().map(|clause| clause.attribute.as_str())
     }

@@ -124,23 +124,23 @@ impl QueryService {
         let entries = Vec::from_iter(version.log.get_entries().iter().filter(is_selected));
         let log_segments = self.load_log_segments(namespace, entries, &log_query).await?;
         let log = version.log.clone();
-        let (log_reply, (filter, log_mask)) = self
-            .environment
-            .compute(move || {
-                let log_reply = execute_select(&log_query, &log_segments);
-                let run_filter = match log_query.filter {
-                    // The owners then need no log for a lookup by id.
-                    Some(Filter::IdIn(set)) => {
-                        let ids = set.get_ids().iter().filter(|id| !log.masks(id));
-                        (Some(Filter::id_in(ids.cloned().collect())), None)
-                    }
-                    // A position names a row that is known to be live.
-                    None if log_query.get_positions().is_some() => (None, None),
-                    filter => (filter, LogMask::from_log(&log)),
-                };
-                (log_reply, run_filter)
-            })
-            .await;
+        let is_short = log.get_entries().is_empty() && log_query.filter.is_none();
+        let select_in_log = move || {
+            let log_reply = execute_select(&log_query, &log_segments);
+            let run_filter = match log_query.filter {
+                // The owners then need no log for a lookup by id.
+                Some(Filter::IdIn(set)) => {
+                    let ids = set.get_ids().iter().filter(|id| !log.masks(id));
+                    (Some(Filter::id_in(ids.cloned().collect())), None)
+                }
+                // A position names a row that is known to be live.
+                None if log_query.get_positions().is_some() => (None, None),
+                filter => (filter, LogMask::from_log(&log)),
+            };
+            (log_reply, run_filter)
+        };
+        let (log_reply, (filter, log_mask)) =
+            if is_short { select_in_log() } else { self.environment.compute(select_in_log).await };
         let _stage = enter_stage(Stage::Subquery);
         let run_query = SelectQuery { filter, mode: mode.clone() };
         let run_reply = self.segment_client.select_with_mask(&runs, run_query, log_mask).await?;

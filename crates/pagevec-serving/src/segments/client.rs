@@ -30,7 +30,7 @@ use super::key_client::KeyClient;
 use super::locator::SegmentLocator;
 use super::overlays::PatchLookup;
 use super::pages::{NamespaceKey, PageLoader, SegmentPage};
-use super::routing::{Exclusions, Group, ReplicaRouter, get_replica_health};
+use super::routing::{Exclusions, Group, ReplicaRouter, RoutingGoal, get_replica_health};
 use super::run_selection::RunSelection;
 use super::run_set::{Routes, RunSet, SegmentAddress};
 use super::subquery::{
@@ -282,7 +282,13 @@ impl<O: SegmentOperation> Scatter<'_, O> {
 
     fn route_items(&self, items: &[usize], exclusions: &Exclusions) -> Option<Vec<Group<'_>>> {
         let addresses = items.iter().map(|&item| self.tasks[item].0);
-        self.create_router(exclusions).route(addresses, !self.operation.is_long())
+        let goal = match self.operation.count_ranked_tokens() {
+            // Under overload, the node with the most segments of a stable division would limit the throughput.
+            Some(_) if !self.tag.is_backlogged => RoutingGoal::Stable,
+            _ if self.operation.is_long() => RoutingGoal::EvenLoad,
+            _ => RoutingGoal::FewCalls,
+        };
+        self.create_router(exclusions).route(addresses, goal)
     }
 
     fn create_router<'b>(&self, exclusions: &'b Exclusions) -> ReplicaRouter<'_, 'b> {

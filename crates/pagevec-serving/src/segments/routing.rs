@@ -30,6 +30,19 @@ const RELOAD_DURATION: Duration = Duration::from_secs(20);
 /// After this many nodes have reported a segment as not resident, one is asked to load it.
 const MAX_MISS_COUNT: usize = 4;
 
+/// [`RoutingGoal::Stable`] leaves a node whose cost exceeds twice that of another replica by this much. Queries that one
+/// head read releases together make dozens of calls at once.
+const STABLE_COST_MARGIN: f32 = 16.0;
+
+/// What the choice among the acceptable replicas of each segment optimizes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RoutingGoal {
+    FewCalls,
+    EvenLoad,
+    /// Equal lists of segments get the same even division on all coordinators, so their postings are loaded and cached once.
+    Stable,
+}
+
 /// A node that has lost the store answers pings, but can load no page, so it is called last.
 pub fn get_replica_health(cluster: &Cluster, member: &Member) -> Health {
     if cluster.is_disconnected(member) { Health::Suspected } else { cluster.get_health(member) }
@@ -104,17 +117,20 @@ impl<'a, 'b> ReplicaRouter<'a, 'b> {
         !self.find_replicas(address, self.routes.serving.get_owners(address), self.avoided_health).is_empty()
     }
 
-    /// Groups `addresses` by node, the local node last. With `should_pack`, the number of groups is
-    /// minimized; without, the work is spread. Returns `None` if some segment has no available replica.
+    /// Groups `addresses` by node, the local node last. Returns `None` if some segment has no available replica.
     pub fn route(
         mut self,
         addresses: impl Iterator<Item = SegmentAddress> + Clone,
-        should_pack: bool,
+        goal: RoutingGoal,
     ) -> Option<Vec<Group<'a>>> {
+        let should_pack = goal == RoutingGoal::FewCalls;
         let is_preferred = should_pack.then(|| self.mark_preferred_nodes(addresses.clone())).flatten();
-        let (choices, policies): (Vec<Choices>, Vec<MissPolicy>) = addresses
+        let (mut choices, policies): (Vec<Choices>, Vec<MissPolicy>) = addresses
             .map(|address| self.list_choices(address, is_preferred.as_deref()))
             .collect::<Option<_>>()?;
+        if goal == RoutingGoal::Stable {
+            self.retain_stable_choices(&mut choices);
+        }
         let is_selected =
             if should_pack { self.select_cover(&choices) } else { vec![true; self.nodes.len()] };
         let mut groups: Vec<_> =
@@ -134,6 +150,19 @@ impl<'a, 'b> ReplicaRouter<'a, 'b> {
         // The local scan runs inline, so it must start after the remote requests have been sent.
         groups.sort_by_key(|group| self.cluster.is_local(&group.owner.member));
         Some(groups)
+    }
+
+    /// Keeps the node that an idle fleet would choose for each segment, unless that node is much busier than another.
+    fn retain_stable_choices(&self, all_choices: &mut [Choices]) {
+        let mut segment_counts = vec![0; self.nodes.len()];
+        for choices in all_choices {
+            let Some(&node) = choices.iter().min_by_key(|&&node| segment_counts[node]) else { continue };
+            segment_counts[node] += 1;
+            let cost = self.nodes[node].cost;
+            if choices.iter().all(|&other| cost <= 2.0 * self.nodes[other].cost + STABLE_COST_MARGIN) {
+                *choices = Choices::from_elem(node, 1);
+            }
+        }
     }
 
     /// Greedy weighted set cover, after taking the nodes that are some segment's only choice.

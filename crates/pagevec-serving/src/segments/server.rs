@@ -35,6 +35,8 @@ const BATCH_CAPACITY_DIVISOR: u64 = 8 * CONCURRENT_BATCH_COUNT as u64;
 /// The strings of a batch are cached up to this fraction of the cache's capacity. More would evict all other transient
 /// pages, and then each other before their next use.
 const CACHED_SCAN_DIVISOR: u64 = CONCURRENT_BATCH_COUNT as u64;
+/// A keyword search needs no batches while its tokens times its rows are at most this many. That bounds its postings.
+const MAX_UNBATCHED_POSTING_COUNT: u64 = 16 << 20;
 /// Subqueries beyond the limit on cold bytes that run in batches instead of being refused. One query can send a node
 /// several, when other replicas report misses.
 const MAX_OVERFLOW_SUBQUERY_COUNT: usize = 4;
@@ -153,8 +155,14 @@ impl SegmentServer {
         }
         let context = Context { namespace, tag, arrival_time: Instant::now(), operation, runs };
         let segment_bytes: u64 = accepted.iter().map(|(item, _)| item.page.memory_bytes).sum();
+        let has_many_rows = context.operation.is_long() && segment_bytes > self.config.max_inline_bytes;
+        let has_few_postings = context.operation.count_ranked_tokens().is_some_and(|token_count| {
+            let segments = accepted.iter().flat_map(|(_, segment)| segment);
+            let row_count: u64 = segments.map(|segment| u64::from(segment.get_row_count())).sum();
+            token_count * row_count <= MAX_UNBATCHED_POSTING_COUNT
+        });
         let is_long =
-            context.operation.is_long() && (segment_bytes > self.config.max_inline_bytes || reply.has_loaded);
+            (has_many_rows && !has_few_postings) || (context.operation.is_long() && reply.has_loaded);
         let cold_items = accepted.iter().filter(|(_, segment)| segment.is_none());
         let cold_bytes: u64 = cold_items.map(|(item, _)| item.page.memory_bytes).sum();
         let overflow_permit =
@@ -175,6 +183,7 @@ impl SegmentServer {
             let inputs = self.load_inputs(&context, accepted, &mut scope).await?;
             let is_heavy = context.operation.is_heavy();
             let is_short = !is_heavy
+                && !has_many_rows
                 && inputs.len().saturating_mul(context.operation.estimate_task_cost())
                     <= self.config.max_inline_task_count;
             let operation = &context.operation;

@@ -7,8 +7,9 @@ use pagevec_catalog::ArtifactId;
 use pagevec_cluster::Rpc;
 use pagevec_error::Result;
 use pagevec_index::{
-    Extent, Filter, FormatError, IdProbe, LogMask, PageLister, PageStage, ScanFilter, ScanQuery, ScanReply,
-    SegmentData, SegmentTask, SelectMode, SelectQuery, SelectReply, execute_probed_select, execute_scan,
+    Extent, Filter, FormatError, IdProbe, LogMask, PageLister, PageStage, RankingOutput, ScanFilter,
+    ScanQuery, ScanReply, SegmentData, SegmentTask, SelectMode, SelectQuery, SelectReply,
+    execute_probed_select, execute_scan,
 };
 use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
@@ -53,6 +54,11 @@ pub trait SegmentOperation: PageLister + Serialize + DeserializeOwned + Send + S
 
     /// Whether it reads whole segments. Such work runs in batches on the compute pool.
     fn is_long(&self) -> bool;
+
+    /// For a pass of a keyword search, the number of tokens whose postings it reads instead of whole segments.
+    fn count_ranked_tokens(&self) -> Option<u64> {
+        None
+    }
 
     /// Whether it waits for its segments in batches, instead of being refused while many are loading.
     fn is_background(&self) -> bool {
@@ -173,6 +179,12 @@ impl SegmentOperation for MaskedSelect {
 
     fn is_long(&self) -> bool {
         self.query.get_positions().is_none()
+    }
+
+    fn count_ranked_tokens(&self) -> Option<u64> {
+        let SelectMode::Ranking(select) = &self.query.mode else { return None };
+        // Profiles are returned for any number of rows.
+        (select.output != RankingOutput::Profiles).then(|| select.ranking.count_tokens() as u64)
     }
 
     fn execute(&self, inputs: Vec<(Self::Task, SegmentData)>) -> Result<SelectReply> {

@@ -730,7 +730,7 @@ async fn segments_with_a_replica_on_every_node_take_one_call() {
     for failed_count in 0..nodes.len() {
         let router =
             routing::ReplicaRouter::new(cluster, run_set, &routes, &exclusions, Health::Unresponsive);
-        let groups = router.route(run_set.list_segments(), true).unwrap();
+        let groups = router.route(run_set.list_segments(), routing::RoutingGoal::FewCalls).unwrap();
         assert_eq!((groups.len(), cluster.is_local(&groups[0].owner.member)), (1, failed_count == 0));
         assert!(!exclusions.failed.contains(&groups[0].owner.member.id));
         exclusions.failed.push(groups[0].owner.member.id);
@@ -750,7 +750,7 @@ async fn owners_of_a_popular_segment_get_fewer_other_tasks() {
         // One segment gets a fifth of the tasks, which is exactly the share of its two owners.
         let address = addresses[if index % 5 == 0 { 0 } else { index / 5 % addresses.len() }];
         let router = routing::ReplicaRouter::new(&cluster, &run_set, &routes, &exclusions, Health::Suspected);
-        let groups = router.route([address].into_iter(), true).unwrap();
+        let groups = router.route([address].into_iter(), routing::RoutingGoal::FewCalls).unwrap();
         *task_counts.entry(groups[0].owner.member.id).or_default() += 1;
     }
     let max_count = task_counts.values().max().unwrap();
