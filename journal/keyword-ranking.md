@@ -47,6 +47,32 @@ The aims were a p99 of 280 ms for uncached terms, and half of LanceDB's CPU time
 - The passes choose replicas by load, so each can load the postings, and a repeated query reads until both replicas have them.
 
 Choosing the replicas by a random seed per query would load postings once. It lowered the throughput of an overloaded simulated fleet from 92–96% to 75–82% of its
-capacity, and was dropped. Untried: sending only the second pass to the owners that answered the first, and running a call's segments as one computation.
+capacity, and was dropped.
 
 In that simulation, keyword searches at 3 and 25 times the capacity left the p99 of the same key's vector searches at 129 to 135 ms, without a failure.
+
+## Stable replicas
+
+Two changes followed. The segments of a search get the even division that an idle fleet would choose, which is the same in both passes and on all coordinators. And the segments of a call
+are one computation, which holds no batch permit while it waits for the store. They were not measured apart: the first removes reads, and the second handoffs.
+
+The same tool ran with 4 threads per node and no record copies, at a load average of 70 to 180 on 32 cores. The runs were not alternated. The measured build lacked the exception for
+backlogged classes below.
+
+| Queries | Before, 1 run | After, 2 runs | LanceDB, in all 3 |
+|---|---|---|---|
+| Uncached terms: p99 ms | 381 | 182, 184 | 298 to 326 |
+| Their reads | 43.9 | 32.0, 31.9 | 28.3 |
+| Second use, ids: reads, those of the head included | 4.5 | 0.5, 0.6 | 0 |
+| Warm, ids: CPU ms | 7.4, 10.7 | 4.5 to 5.6 | 2.6 to 3.3 |
+| Warm, ids and text: CPU ms | 9.8, 10.4 | 6.9 to 8.6 | 6.5 to 7.0 |
+
+The aim for the p99 is met. That of half of LanceDB's CPU time is not: scoring and selection are under a fifth of the profile, and the rest is spread over two passes of three calls each.
+
+| Also tried | Outcome |
+|---|---|
+| Stable replicas under overload too | 69 to 71% of the simulated capacity instead of 92 to 96%, since the node with the most segments limits it. So a backlogged class is routed by load |
+| Leaving a replica whose cost exceeds twice the other's by 2 | A head read releases 32 queries at once, so they left it often: about one more read per warm query. The margin is 16 |
+| Scoring on the I/O threads | No clear gain: 4.5 to 5.6 ms. On that machine, the node's query limit refused about 190 of 11,000 queries of 32 clients, against 49 without it and 41 before both changes |
+
+Untried: caching the statistics, which would save the first pass while no write arrives.
