@@ -59,3 +59,18 @@ I suspect the machine; a release build on an idle one must decide. From about 3 
   there, and 98% of the capacity, with 1 to 64 coordinators.
 - The price: stalls and a slow store now cause refusals, although fewer queries shorten neither.
 - The p99 of refusals is that of the cancelled searches. Refusals at the limit are immediate.
+
+## Short stalls of all nodes
+
+A run with a billion rows had a p99 of 1,100 ms on machines that lost a fifth of their CPU time. `crates/pagevec-node/tests/faults/noisy_machines.rs` pauses every simulated
+one-core node for 20% of the time, in slices of 5 to 50 ms, under Zipf traffic and writes. The p99 is about 100 ms without stalls. No query was refused in any run.
+
+| Nodes | Queries/s per node | p50, ms | p99, ms, by seed |
+|---|---|---|---|
+| 12 | 10 | 105 | 201 |
+| 12 | 16, about a quarter of the CPU time | 111 to 115 | 211, 222, 243 |
+| 12 | 25 | 137 | 392, 295 |
+| 40 | 16 | 144 | 331 |
+
+Nothing was changed for this, and the last two rows miss 300 ms. A larger fleet calls more nodes per stage, so most stages probably meet a stall. A fifth of the calls are then slow, which
+exhausts the hedge budget of 5% and raises the 90th percentile that sets the hedge delay. A larger budget on idle nodes and a delay from the median are untried.

@@ -42,3 +42,19 @@ The p99 after a slow store exceeded its limit on 2 of 8 seeds, and on 1 of 8 bef
 
 **A withdrawn change of a test.** The overload tests find the capacity in trials of 3 s. `FLEET_SEED=3` found 233 queries/s, although 212 to 226 hold for 10 s, and then misses the required throughput.
 A model reviewer judged that longer trials after the overload would ease the test, so it is unchanged.
+
+**Third fix.** The simulated fleets still served about 150 of 195 queries/s for half a minute, and then almost none for ten seconds. A node lifted its limit after 3 s of refusals without effect,
+but a queue of 3 s takes longer than that to drain, and the node sees the result 3 s later still. The timeout is now at least four times the recent read latency.
+
+| Successes in 60 s, for two seeds | 16 nodes, of about 3,600 | 52 nodes, of about 11,800 |
+|---|---|---|
+| Before | 2,264, 2,245 | 7,338, 9,098 |
+| **The longer timeout** | 2,515, 2,311 | 8,702, 9,071 |
+| Instead, a read's timeout grows with the latency of the last one | 1,951, 1,678 | |
+| Both | 2,515, 2,365 | |
+| The longer timeout, and no cancelling while reads queue | 2,552, 2,240 | |
+| All three | 2,552, 2,526 | 8,783 for the first seed |
+
+The link allows about 80%, and 52 nodes now get 74 to 76%, or 145 to 151 queries/s. I expected the timeouts of reads to cause the collapse, since each wastes a transfer. They were rather the
+evidence that ended it. The other changes gain too little for their risk. A store that gradually becomes slow at any load now causes refusals for four times its latency, if that exceeds 3 s.
+The test of 52 nodes now requires two thirds, as `fifty_two_nodes_keep_two_thirds_of_their_throughput_on_a_saturated_shared_link`. The fix was not measured with real processes.

@@ -19,6 +19,7 @@ mod http_tests;
 mod mirror;
 mod page_cache;
 mod range_cache;
+mod replication_pace;
 mod response_check;
 mod s3_settings;
 mod scheduler;

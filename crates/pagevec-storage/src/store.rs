@@ -57,11 +57,13 @@ pub struct RequestSizes {
     pub range_chunk_bytes: u64,
     /// The keys in one listing page and in one bulk delete. S3 allows at most 1,000.
     pub key_count: usize,
+    /// The bytes of index loads that are in flight while queries read, per I/O thread.
+    pub warming_bytes_per_thread: u64,
 }
 
 impl Default for RequestSizes {
     fn default() -> Self {
-        Self { range_chunk_bytes: 8 << 20, key_count: 1000 }
+        Self { range_chunk_bytes: 8 << 20, key_count: 1000, warming_bytes_per_thread: 1 << 20 }
     }
 }
 
@@ -167,7 +169,7 @@ impl Store {
             sizes,
             environment,
             failed_transfer: Mutex::default(),
-            warming_window: WarmingWindow::new(),
+            warming_window: WarmingWindow::new(sizes.warming_bytes_per_thread),
             removes_trailing_dots: AtomicBool::new(false),
             mirror: OnceLock::new(),
         });
@@ -314,15 +316,22 @@ impl Store {
         if priority == Priority::Query {
             warming_window.record_query_read();
         }
-        let is_paced = || priority == Priority::Warming && warming_window.is_enforced();
+        let is_paced =
+            || matches!(priority, Priority::Warming | Priority::Replication) && warming_window.is_enforced();
         let length = range.end - range.start;
         self.state.environment.count_event_if(length > sizes.range_chunk_bytes, "several range chunks");
         if length <= sizes.range_chunk_bytes && !is_paced() {
-            return read_chunk(range.start, length).await;
+            let start = Instant::now();
+            let bytes = read_chunk(range.start, length).await?;
+            if priority == Priority::Query {
+                warming_window.record_query_latency(start.elapsed(), length);
+            }
+            return Ok(bytes);
         }
         let (mut output, mut start) = (BytesMut::with_capacity(length as usize), range.start);
         while start < range.end && is_paced() {
-            let (chunk_length, _permit) = warming_window.reserve_bytes(range.end - start).await;
+            let (chunk_length, _permit) =
+                warming_window.reserve_bytes(priority, length, range.end - start).await;
             output.extend_from_slice(&read_chunk(start, chunk_length).await?);
             start += chunk_length;
         }
@@ -335,7 +344,12 @@ impl Store {
         Ok(output.freeze())
     }
 
-    /// Lets the reads at [`Priority::Warming`] run at full speed beside queries, because a query waits for one.
+    /// Returns whether index loads are limited to a window, because queries are reading and none waits for a load.
+    pub fn is_warming_window_enforced(&self) -> bool {
+        self.state.warming_window.is_enforced()
+    }
+
+    /// Lets the index loads run at full speed beside queries, because a query waits for one.
     pub fn suspend_warming_window(&self) -> WindowSuspension {
         self.state.warming_window.create_suspension()
     }

@@ -11,14 +11,21 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
-const WINDOW_BYTES_PER_THREAD: u64 = 1 << 20;
+use crate::Priority;
+use crate::replication_pace::ReplicationPace;
+
+/// A range at [`Priority::Replication`] takes at most this many requests, unless the window is smaller than those.
+/// That bounds the time for which it holds its buffer, and for which another load that has joined it waits.
+const MAX_REPLICATION_REQUEST_COUNT: u64 = 200;
 /// The window applies for this long after a read of a query.
 const QUERY_ACTIVITY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct WarmingWindow {
+    bytes_per_thread: u64,
     /// The free bytes of the window, per I/O thread.
     free_bytes: Semaphore,
     last_query_read: Mutex<Option<Instant>>,
+    replication_pace: Mutex<ReplicationPace>,
     /// Each [`WindowSuspension`] holds a reference.
     suspensions: Arc<()>,
 }
@@ -29,9 +36,11 @@ pub struct WindowSuspension {
 }
 
 impl WarmingWindow {
-    pub fn new() -> Self {
+    pub fn new(bytes_per_thread: u64) -> Self {
         Self {
-            free_bytes: Semaphore::new(WINDOW_BYTES_PER_THREAD as usize),
+            bytes_per_thread,
+            replication_pace: Mutex::new(ReplicationPace::new()),
+            free_bytes: Semaphore::new(bytes_per_thread as usize),
             last_query_read: Mutex::default(),
             suspensions: Arc::default(),
         }
@@ -39,6 +48,11 @@ impl WarmingWindow {
 
     pub fn record_query_read(&self) {
         *self.last_query_read.lock() = Some(Instant::now());
+    }
+
+    /// Records the `latency` of a query's successful read of `byte_count` bytes.
+    pub fn record_query_latency(&self, latency: Duration, byte_count: u64) {
+        self.replication_pace.lock().record_query_read(latency, byte_count);
     }
 
     pub fn is_enforced(&self) -> bool {
@@ -50,12 +64,26 @@ impl WarmingWindow {
         WindowSuspension { _reference: self.suspensions.clone() }
     }
 
-    /// Waits for room for `max_byte_count` bytes, or for the whole window if that is smaller. Returns the reserved count.
-    pub async fn reserve_bytes(&self, max_byte_count: u64) -> (u64, SemaphorePermit<'_>) {
-        let thread_count = Handle::current().metrics().num_workers() as u64;
-        let byte_count = max_byte_count.min(WINDOW_BYTES_PER_THREAD * thread_count);
-        let permit = self.free_bytes.acquire_many(byte_count.div_ceil(thread_count) as u32).await;
-        (byte_count, permit.expect("the semaphore is never closed"))
+    /// Waits for room for the next request of a range of `total_bytes`, of which `remaining_bytes` are unread. Returns the
+    /// length of that request, which is at most the window, or for [`Priority::Replication`] its current share.
+    pub async fn reserve_bytes(
+        &self,
+        priority: Priority,
+        total_bytes: u64,
+        remaining_bytes: u64,
+    ) -> (u64, SemaphorePermit<'_>) {
+        let window_bytes = self.bytes_per_thread * Handle::current().metrics().num_workers() as u64;
+        let mut max_bytes = window_bytes;
+        if priority == Priority::Replication {
+            let share_bytes = window_bytes as f64 * self.replication_pace.lock().start_load_request();
+            max_bytes =
+                max_bytes.min(total_bytes.div_ceil(MAX_REPLICATION_REQUEST_COUNT).max(share_bytes as u64));
+        }
+        let byte_count = remaining_bytes.min(max_bytes);
+        // A request of `max_bytes` takes the whole window, so that concurrent loads together keep to the share.
+        let permit =
+            self.free_bytes.acquire_many((byte_count * self.bytes_per_thread).div_ceil(max_bytes) as u32);
+        (byte_count, permit.await.expect("the semaphore is never closed"))
     }
 }
 
@@ -66,7 +94,7 @@ mod tests {
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
     use super::*;
-    use crate::{Environment, Priority, Store};
+    use crate::{Environment, RequestSizes, Store};
 
     #[tokio::test(start_paused = true)]
     async fn loads_share_the_window_only_while_queries_read_and_none_waits_for_them() {
@@ -74,7 +102,7 @@ mod tests {
         let config = ThrottleConfig { wait_get_per_call: latency, ..ThrottleConfig::default() };
         let store =
             Store::new(Arc::new(ThrottledStore::new(InMemory::new(), config)), Environment::simulated(1));
-        let length = 3 * WINDOW_BYTES_PER_THREAD - 5;
+        let length = 3 * RequestSizes::default().warming_bytes_per_thread - 5;
         let bytes = Bytes::from_iter((0..length).map(|index| (index % 251) as u8));
         store.put("run", bytes.clone(), Priority::Head).await.unwrap();
         let count_rounds = async || {

@@ -12,7 +12,7 @@ use pagevec_index::{Metric, SchemaUpdate, SearchRequest, Value, WriteRequest};
 use pagevec_node::{
     ConflictPolicy, ImportStatus, IndexerConfig, Node, NodeConfig, ReadQuota, ReadResult, Role, Scope,
 };
-use pagevec_storage::{CpuCosts, Environment, ProcessState, Store};
+use pagevec_storage::{CpuCosts, Environment, ProcessState, RequestSizes, Store};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -38,7 +38,16 @@ struct Machine {
     environment: Environment,
 }
 
+/// The settings of all nodes of a fleet.
+#[derive(Clone, Copy, Default)]
+pub struct FleetSettings {
+    /// Query nodes are assigned to this many zones in turn.
+    pub zone_count: Option<usize>,
+    pub request_sizes: RequestSizes,
+}
+
 pub struct Fleet {
+    settings: FleetSettings,
     pub bucket: Arc<Bucket>,
     pub network: Arc<MemoryNetwork>,
     pub random: Environment,
@@ -47,6 +56,10 @@ pub struct Fleet {
     pub traffic: Traffic,
     machines: Mutex<BTreeMap<usize, Machine>>,
     row_count: AtomicU64,
+}
+
+pub fn read_fleet_seed() -> u64 {
+    std::env::var("FLEET_SEED").map_or(0, |seed| seed.parse().unwrap())
 }
 
 pub fn format_address(index: usize) -> String {
@@ -73,14 +86,23 @@ async fn wait_until(condition: impl AsyncFn() -> bool) {
 impl Fleet {
     /// Starts `node_count` query nodes and an indexer, and imports the rows. `FLEET_SEED` selects another run.
     pub async fn start(node_count: usize, traffic: Traffic) -> Self {
-        let seed = std::env::var("FLEET_SEED").map_or(0, |seed| seed.parse().unwrap());
-        Self::start_with_seed(node_count, traffic, seed).await
+        Self::start_with_seed(node_count, traffic, read_fleet_seed()).await
     }
 
     pub async fn start_with_seed(node_count: usize, traffic: Traffic, seed: u64) -> Self {
+        Self::start_with_settings(node_count, traffic, seed, FleetSettings::default()).await
+    }
+
+    pub async fn start_with_settings(
+        node_count: usize,
+        traffic: Traffic,
+        seed: u64,
+        settings: FleetSettings,
+    ) -> Self {
         let random = Environment::simulated(seed);
         let row_count = (ROWS_PER_NODE * node_count as u64).max(4000);
         let fleet = Self {
+            settings,
             bucket: Bucket::new(random.clone()),
             network: MemoryNetwork::new(Duration::from_millis(1)),
             random,
@@ -115,6 +137,7 @@ impl Fleet {
             let (role, memory_bytes) =
                 if index == INDEXER_INDEX { (Role::Indexer, 8 << 30) } else { (Role::Query, NODE_BYTES) };
             let mut config = NodeConfig::new(role, memory_bytes, address.clone());
+            config.cluster.zone = self.settings.zone_count.map(|count| format!("zone-{}", index % count));
             config.limits.max_exact_bytes = 0;
             config.indexer = IndexerConfig {
                 max_run_row_count: 4000,
@@ -125,7 +148,8 @@ impl Fleet {
                 ..IndexerConfig::default()
             };
             let link = Arc::new(StoreLink::new(self.bucket.clone(), (role == Role::Query).then_some(index)));
-            let (store, transport) = (Store::new(link, environment.clone()), self.network.bind(&address));
+            let store = Store::with_settings(link, 0, self.settings.request_sizes, environment.clone());
+            let transport = self.network.bind(&address);
             let node = Node::start(config, store, environment.clone(), transport).await.unwrap();
             self.machines.lock().insert(index, Machine { node: node.clone(), environment });
             self.set_cpu_slowdown(index, if role == Role::Query { 1.0 } else { 0.0 });

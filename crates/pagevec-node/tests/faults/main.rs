@@ -8,6 +8,8 @@ mod full_logs;
 mod hot_prefix;
 mod large_filters;
 mod lost_nodes;
+mod lost_zone;
+mod noisy_machines;
 mod outcomes;
 mod overload;
 mod query_forms;

@@ -99,7 +99,7 @@ async fn overloaded_links_to_the_store_keep_throughput_and_latency() {
 }
 
 /// Each node gets under four queries per second, and the link has 80% of their demand.
-async fn saturate_shared_link(node_count: usize) {
+async fn saturate_shared_link(node_count: usize) -> Outcomes {
     const SATURATION_SECONDS: u64 = 60;
     let (fleet, rate) = (Fleet::start(node_count, Traffic::Uniform).await, node_count * 15 / 4);
     fleet.freeze_version();
@@ -113,6 +113,7 @@ async fn saturate_shared_link(node_count: usize) {
     assert!(outcomes.count_failures() <= outcomes.0.len() / 2, "{outcomes}");
     fleet.bucket.shared_link.lock().bytes_per_second = None;
     assert_normal_service(&fleet.send_queries(rate, 15).await.await.select_seconds(10..), &before);
+    outcomes
 }
 
 #[tokio::test(start_paused = true)]
@@ -121,8 +122,9 @@ async fn sixteen_nodes_keep_half_of_their_throughput_on_a_saturated_shared_link(
 }
 
 #[tokio::test(start_paused = true)]
-async fn fifty_two_nodes_keep_half_of_their_throughput_on_a_saturated_shared_link() {
-    saturate_shared_link(52).await;
+async fn fifty_two_nodes_keep_two_thirds_of_their_throughput_on_a_saturated_shared_link() {
+    let outcomes = saturate_shared_link(52).await;
+    assert!(outcomes.count_failures() <= outcomes.0.len() / 3, "{outcomes}");
 }
 
 /// Makes two fast nodes the only coordinators of ten slow replicas.

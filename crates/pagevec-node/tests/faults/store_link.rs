@@ -33,6 +33,10 @@ pub struct SharedLink {
     /// `None` is unlimited.
     pub bytes_per_second: Option<f64>,
     pub transferred_bytes: u64,
+    /// If set, a byte of a segment counts as this many, and segments do not take [`SEGMENT_TRANSFER_TIME`].
+    pub segment_size_factor: Option<u64>,
+    /// The bytes of segments that nodes have read, without that factor.
+    pub segment_bytes: u64,
     idle_time: Option<Instant>,
 }
 
@@ -91,6 +95,8 @@ pub struct Bucket {
     /// The query nodes that have read each range, until [`Self::identify_segments`].
     range_readers: Mutex<Option<RangeReaders>>,
     segment_replicas: Mutex<RangeReaders>,
+    /// The length of each range in `range_readers`.
+    range_lengths: Mutex<BTreeMap<(Path, u64), u64>>,
 }
 
 impl Bucket {
@@ -108,6 +114,7 @@ impl Bucket {
             segment_load_count: AtomicUsize::new(0),
             range_readers: Mutex::new(Some(BTreeMap::new())),
             segment_replicas: Mutex::default(),
+            range_lengths: Mutex::default(),
         })
     }
 
@@ -128,6 +135,20 @@ impl Bucket {
             node_indexes.insert(candidates.next().unwrap());
         }
         node_indexes
+    }
+
+    /// Returns the length of each segment, and the nodes that have loaded it before the first query.
+    pub fn list_segments(&self) -> Vec<(u64, Vec<usize>)> {
+        let lengths = self.range_lengths.lock();
+        self.segment_replicas.lock().iter().map(|(start, nodes)| (lengths[start], nodes.clone())).collect()
+    }
+
+    fn is_within_segment(&self, location: &Path, offset: u64) -> bool {
+        let replicas = self.segment_replicas.lock();
+        let segment = replicas.range(..=(location.clone(), offset)).next_back();
+        segment.is_some_and(|(start @ (key, start_offset), _)| {
+            key == location && offset < start_offset + self.range_lengths.lock()[start]
+        })
     }
 
     async fn wait_for_response(&self) {
@@ -153,9 +174,10 @@ impl StoreLink {
         let is_segment = self.bucket.segment_replicas.lock().contains_key(&start);
         self.bucket.segment_load_count.fetch_add(is_segment.into(), Ordering::Relaxed);
         if let Some(range_readers) = &mut *self.bucket.range_readers.lock() {
+            self.bucket.range_lengths.lock().insert(start.clone(), byte_count);
             range_readers.entry(start).or_default().extend(self.node_index);
         }
-        let duration = if is_segment {
+        let duration = if is_segment && self.bucket.shared_link.lock().segment_size_factor.is_none() {
             SEGMENT_TRANSFER_TIME
         } else {
             *self.bucket.transfer_time_per_byte.lock() * byte_count as u32
@@ -197,8 +219,13 @@ impl ObjectStore for StoreLink {
             }
             self.transfer_range((location.clone(), range.start), range.end - range.start).await;
         }
-        let scale = if location.as_ref().contains("/n-") { RECORD_SIZE_FACTOR } else { 1 };
+        let mut scale = if location.as_ref().contains("/n-") { RECORD_SIZE_FACTOR } else { 1 };
         let result = self.bucket.objects.get_opts(location, options).await?;
+        if self.node_index.is_some() && self.bucket.is_within_segment(location, result.range.start) {
+            let mut link = self.bucket.shared_link.lock();
+            link.segment_bytes += result.range.end - result.range.start;
+            scale = link.segment_size_factor.unwrap_or(scale);
+        }
         let byte_count = scale * (result.range.end - result.range.start);
         let end = self.node_index.and_then(|_| self.bucket.shared_link.lock().enqueue_bytes(byte_count));
         if let Some(end) = end {

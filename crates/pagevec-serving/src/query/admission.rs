@@ -25,6 +25,9 @@ use crate::scope::TenantId;
 const TARGET_LATENCY: Duration = Duration::from_millis(200);
 /// If most searches stay slow for this long, refusals do not help, and the limit is lifted.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// That time is at least this multiple of the recent read latency. A queue takes its own delay to drain, as long again to
+/// show that, and longer while other nodes still fill it.
+const DRAIN_LATENCY_FACTOR: u32 = 4;
 /// The times in which the limit halves while queries queue, and doubles otherwise.
 const HALVING_DURATION: Duration = Duration::from_millis(250);
 const DOUBLING_DURATION: Duration = Duration::from_secs(4);
@@ -297,7 +300,9 @@ impl State {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         self.arrival_count = self.arrival_count.saturating_add(1);
         self.finished_count *= (-elapsed.div_duration_f64(TARGET_LATENCY)).exp();
-        if self.slow_since.take_if(|start| now - *start >= DRAIN_TIMEOUT).is_some() {
+        let compute_drain_timeout =
+            || DRAIN_TIMEOUT.max(DRAIN_LATENCY_FACTOR * self.latency_trend.get_max_read_latency());
+        if self.slow_since.take_if(|start| now - *start >= compute_drain_timeout()).is_some() {
             self.last_evidence = None;
             self.latency_trend.accept_read_latency();
         }

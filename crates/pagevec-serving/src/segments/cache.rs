@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use pagevec_catalog::{ArtifactId, get_epoch};
 use pagevec_cluster::{Cluster, Role};
 use pagevec_error::{Error, ErrorCode, Result};
@@ -61,6 +61,15 @@ enum Page {
     Overlay(pagevec_index::Extent),
 }
 
+/// How the missing pages of a page set are loaded.
+#[derive(Clone, Copy)]
+struct LoadPolicy {
+    concurrency: usize,
+    cause: LoadCause,
+    /// The priority of all but the first replicas.
+    secondary_priority: Priority,
+}
+
 /// The pages of one namespace that are assigned to the local node.
 type PageSet = BTreeMap<PageKey, (Page, Retention)>;
 
@@ -102,6 +111,8 @@ pub struct SegmentCache {
     active_keys: Mutex<BTreeMap<Arc<str>, ActiveKeys>>,
     warming_bytes_per_second: u64,
     next_warming_start: tokio::sync::Mutex<Instant>,
+    /// Held by the load at [`Priority::Replication`]. Further ones would be no faster, and their buffers would delay other loads.
+    replication_lock: Arc<tokio::sync::Mutex<()>>,
     subquery_count: AtomicU64,
 }
 
@@ -125,6 +136,7 @@ impl SegmentCache {
             active_keys: Mutex::default(),
             warming_bytes_per_second,
             next_warming_start: tokio::sync::Mutex::new(Instant::now()),
+            replication_lock: Arc::default(),
             subquery_count: AtomicU64::new(0),
         });
         cache.register_key_handlers();
@@ -208,6 +220,8 @@ impl SegmentCache {
         let includes_current = candidate_id.is_none();
         let (name, cache) = (&run_set.namespace.name, &self.loader.cache);
         let cause = if includes_current { LoadCause::Background } else { LoadCause::Publication };
+        let policy =
+            LoadPolicy { concurrency: WARMING_CONCURRENCY, cause, secondary_priority: Priority::Warming };
         loop {
             let members = self.cluster.get_members();
             let mut page_set = self.compute_page_set(run_set);
@@ -228,7 +242,7 @@ impl SegmentCache {
             }
             tokio::select! {
                 biased;
-                result = self.load_page_set(&run_set.namespace, &page_set, WARMING_CONCURRENCY, cause) => return result,
+                result = self.load_page_set(&run_set.namespace, &page_set, policy) => return result,
                 () = self.cluster.wait_for_membership_change(&members) => {
                     self.visit_unowned(name, &std::mem::take(&mut *protected_keys), Self::demote);
                 }
@@ -325,31 +339,27 @@ impl SegmentCache {
             let page_set = Arc::new(self.compute_page_set(&run_set));
             let has_released = self.replace_page_set(&run_set, &page_set);
             let concurrency = if is_new_membership { REBALANCING_CONCURRENCY } else { WARMING_CONCURRENCY };
+            let cause = if is_new_manifest { LoadCause::Publication } else { LoadCause::Background };
+            let mut policy = LoadPolicy { concurrency, cause, secondary_priority: Priority::Replication };
             let keep_loaded = async {
                 if is_new_membership {
                     let mut primaries = PageSet::clone(&page_set);
                     primaries.retain(|_, (_, retention)| *retention == Retention::Primary);
-                    let load = self.load_page_set(
-                        &run_set.namespace,
-                        &primaries,
-                        concurrency,
-                        LoadCause::Background,
-                    );
+                    let load = self.load_page_set(&run_set.namespace, &primaries, policy);
                     _ = tokio::join!(load, sleep(MEMBERSHIP_SETTLING_DELAY));
                 }
                 if is_new_manifest && has_released {
                     sleep(SWAP_SETTLING_DELAY).await;
                 }
-                let mut cause = if is_new_manifest { LoadCause::Publication } else { LoadCause::Background };
                 loop {
-                    match self.load_page_set(&run_set.namespace, &page_set, concurrency, cause).await {
+                    match self.load_page_set(&run_set.namespace, &page_set, policy).await {
                         Ok(()) => self.wait_for_activity(&page_set).await,
                         Err(error) => {
                             tracing::debug!(%error, namespace = %run_set.namespace.name, "warming failed");
                             sleep(PAGE_SET_CHECK_INTERVAL).await;
                         }
                     }
-                    cause = LoadCause::Background;
+                    policy.cause = LoadCause::Background;
                 }
             };
             is_new_manifest = tokio::select! {
@@ -501,8 +511,7 @@ impl SegmentCache {
         self: &Arc<Self>,
         namespace: &NamespaceKey,
         page_set: &PageSet,
-        concurrency: usize,
-        cause: LoadCause,
+        policy: LoadPolicy,
     ) -> Result<()> {
         let mut missing_pages: Vec<_> = page_set
             .iter()
@@ -511,8 +520,8 @@ impl SegmentCache {
             .collect();
         missing_pages.sort_by_key(|(_, retention)| std::cmp::Reverse(*retention));
         let mut loads = futures::stream::iter(missing_pages)
-            .map(|(page, retention)| self.load_page(namespace, page, retention, cause))
-            .buffer_unordered(concurrency);
+            .map(|(page, retention)| self.load_page(namespace, page, retention, policy))
+            .buffer_unordered(policy.concurrency);
         let mut result = Ok(());
         while let Some(load) = loads.next().await {
             match load {
@@ -531,7 +540,7 @@ impl SegmentCache {
         namespace: &NamespaceKey,
         page: Page,
         retention: Retention,
-        cause: LoadCause,
+        policy: LoadPolicy,
     ) -> Result<()> {
         let page = match page {
             Page::Segment(page) => page,
@@ -558,8 +567,15 @@ impl SegmentCache {
                 && !self.loader.cache.contains(&key)
                 && self.has_room(page.memory_bytes, retention)
         };
-        let start_load = || self.loader.start_segment_load(namespace, page, retention, cause);
+        let priority =
+            if retention == Retention::Primary { Priority::Warming } else { policy.secondary_priority };
+        let start_load =
+            || self.loader.start_load_with_priority(namespace, page, retention, policy.cause, priority);
         if is_needed() {
+            let mut replication_guard = None;
+            if priority == Priority::Replication && self.loader.store.is_warming_window_enforced() {
+                replication_guard = Some(self.replication_lock.clone().lock_owned().await);
+            }
             // Only a load that starts is charged, so neither a cancelled wait nor a second waiter for the
             // same page lowers the rate.
             let mut next_start = self.next_warming_start.lock().await;
@@ -569,6 +585,10 @@ impl SegmentCache {
                 *next_start = Instant::now() + Duration::from_secs_f64(seconds);
                 let load = start_load()?;
                 drop(next_start);
+                // The load outlasts this call if the page set changes.
+                if let Some(guard) = replication_guard {
+                    self.cluster.spawn(load.clone().map(|_| drop(guard)));
+                }
                 return load.await.map(drop);
             }
         }

@@ -155,10 +155,23 @@ impl PageLoader {
         retention: Retention,
         cause: LoadCause,
     ) -> Result<SegmentLoad> {
-        let (cause, priority) = match cause {
-            LoadCause::Demand => ("demand", Priority::Query),
-            LoadCause::Publication => ("publication", Priority::Warming),
-            LoadCause::Background => ("background", Priority::Warming),
+        let priority = if matches!(cause, LoadCause::Demand) { Priority::Query } else { Priority::Warming };
+        self.start_load_with_priority(namespace, page, retention, cause, priority)
+    }
+
+    /// Like [`Self::start_segment_load`], and a new load reads at `priority`.
+    pub fn start_load_with_priority(
+        self: &Arc<Self>,
+        namespace: &NamespaceKey,
+        page: SegmentPage,
+        retention: Retention,
+        cause: LoadCause,
+        priority: Priority,
+    ) -> Result<SegmentLoad> {
+        let cause = match cause {
+            LoadCause::Demand => "demand",
+            LoadCause::Publication => "publication",
+            LoadCause::Background => "background",
         };
         let key = namespace.get_segment_key(page);
         let mut is_new = false;

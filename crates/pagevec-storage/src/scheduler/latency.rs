@@ -17,7 +17,7 @@ const BYTES_PER_SECOND: f64 = 90e6;
 
 /// Tracks the latency of store requests, less the transfer time of their bodies.
 #[derive(Default)]
-pub(super) struct TransferLatencyTracker {
+pub(crate) struct TransferLatencyTracker {
     latency: LatencyTracker,
     /// When a request first exceeded its hedge delay, unless an attempt has ended within its own since.
     overdue_since: Option<Instant>,

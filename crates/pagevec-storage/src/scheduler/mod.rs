@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::admission::Admission;
-use self::latency::TransferLatencyTracker;
+pub(crate) use self::latency::TransferLatencyTracker;
 use self::prefix_health::PrefixHealthMap;
 use self::rate_limit::RateLimits;
 pub use self::request::Priority;
@@ -38,7 +38,7 @@ const PREFIX_HEALTH_PERIOD: Duration = Duration::from_secs(3);
 pub(crate) struct Scheduler {
     environment: Environment,
     /// In-flight bytes by priority, so that bulk traffic cannot occupy the capacity of queries.
-    in_flight_bytes: [Semaphore; 4],
+    in_flight_bytes: [Semaphore; Priority::ALL.len()],
     state: Mutex<State>,
     telemetry: Telemetry,
 }
@@ -157,7 +157,7 @@ impl Scheduler {
         request: &Request<'_>,
         deadline: Instant,
     ) -> Result<SemaphorePermit<'_>, StoreError> {
-        let semaphore = &self.in_flight_bytes[request.priority as usize];
+        let semaphore = &self.in_flight_bytes[request.priority.get_index()];
         let Ok(Ok(permit)) = timeout_at(deadline, semaphore.acquire_many(request.compute_charge())).await
         else {
             return Err(StoreError::Throttled { message: format!("{request} found no free connection") });

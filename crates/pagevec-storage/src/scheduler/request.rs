@@ -20,20 +20,33 @@ pub enum Priority {
     Query,
     /// Loads of index pages ahead of their use.
     Warming,
+    /// Like [`Self::Warming`], for pages that another node holds. Their requests shrink while they delay those of queries.
+    Replication,
     /// Index builds, imports, exports and garbage collection.
     Background,
 }
 
 impl Priority {
+    /// The priorities that have limits and metrics of their own.
     pub(super) const ALL: [Self; 4] = [Self::Head, Self::Query, Self::Warming, Self::Background];
 
+    /// Returns the index in [`Self::ALL`].
+    pub(super) fn get_index(self) -> usize {
+        match self {
+            Self::Head => 0,
+            Self::Query => 1,
+            Self::Warming | Self::Replication => 2,
+            Self::Background => 3,
+        }
+    }
+
     pub(super) fn as_str(self) -> &'static str {
-        ["head", "query", "warming", "background"][self as usize]
+        ["head", "query", "warming", "background"][self.get_index()]
     }
 
     pub(super) fn get_max_in_flight_bytes(self) -> u32 {
         match self {
-            Self::Head | Self::Warming => 128 << 20,
+            Self::Head | Self::Warming | Self::Replication => 128 << 20,
             Self::Query | Self::Background => 256 << 20,
         }
     }
@@ -44,7 +57,7 @@ impl Priority {
         match self {
             Self::Head => Duration::MAX,
             Self::Query => Duration::from_millis(1500),
-            Self::Warming | Self::Background => Duration::from_millis(50),
+            Self::Warming | Self::Replication | Self::Background => Duration::from_millis(50),
         }
     }
 
@@ -52,7 +65,7 @@ impl Priority {
     pub(super) fn get_max_deferral(self) -> Duration {
         match self {
             Self::Head | Self::Query => Duration::ZERO,
-            Self::Warming => Duration::from_secs(2),
+            Self::Warming | Self::Replication => Duration::from_secs(2),
             Self::Background => Duration::from_secs(5),
         }
     }
@@ -123,7 +136,7 @@ impl<'a> Request<'a> {
         let base_seconds = match self.priority {
             Priority::Head => 6,
             Priority::Query => 3,
-            Priority::Warming | Priority::Background => 60,
+            Priority::Warming | Priority::Replication | Priority::Background => 60,
         };
         Duration::from_secs(base_seconds) + 2 * self.compute_transfer_time()
     }
@@ -132,7 +145,7 @@ impl<'a> Request<'a> {
         let base_seconds = match self.priority {
             Priority::Head | Priority::Query if self.operation.is_write() => 4,
             Priority::Head | Priority::Query => 2,
-            Priority::Warming | Priority::Background => 15,
+            Priority::Warming | Priority::Replication | Priority::Background => 15,
         };
         Duration::from_secs(base_seconds) + self.compute_transfer_time()
     }

@@ -8,7 +8,7 @@ use super::{Priority, Request, RequestKind};
 
 pub(crate) struct Telemetry {
     /// Indexed by operation, then by priority.
-    attempts: [[AttemptCounters; 4]; 5],
+    attempts: [[AttemptCounters; Priority::ALL.len()]; 5],
     /// Indexed by operation. Includes queueing and retries.
     durations: [Histogram; 5],
     pub retries: Counter,
@@ -64,7 +64,7 @@ impl Telemetry {
     }
 
     pub fn record_attempt(&self, request: &Request) {
-        let counters = &self.attempts[request.operation as usize][request.priority as usize];
+        let counters = &self.attempts[request.operation as usize][request.priority.get_index()];
         counters.requests.increment(1);
         counters.bytes.increment(request.byte_count);
     }

@@ -100,6 +100,11 @@ impl LatencyTrend {
         self.history.back().is_some_and(|&(_, latency)| latency > MAX_QUEUED_LATENCY)
     }
 
+    /// Returns the highest first quartile of the read latencies of the recent intervals.
+    pub fn get_max_read_latency(&self) -> Duration {
+        self.history.iter().map(|&(_, latency)| latency).max().unwrap_or_default()
+    }
+
     /// Records that reads are slow while a limit is in force.
     pub fn record_read_queue(&mut self) {
         if !self.has_read_queue && !self.has_drained_recently() {
