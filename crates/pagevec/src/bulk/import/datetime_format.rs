@@ -1,8 +1,9 @@
 //! The value of `--datetime-format`.
 
 use anyhow::{Context, bail, ensure};
-use chrono::NaiveTime;
 use chrono::format::{Fixed, Item, Numeric, Parsed, StrftimeItems};
+use chrono::{DateTime, NaiveTime, Utc};
+use pagevec_index::Value;
 
 const EXAMPLE: &str = "an example is '%m/%d/%Y %I:%M %p'";
 
@@ -11,13 +12,30 @@ const EXAMPLE: &str = "an example is '%m/%d/%Y %I:%M %p'";
 pub struct DatetimeFormat {
     text: String,
     items: Vec<Item<'static>>,
+    /// Whether it has no separator, like `%Y%m%d`. A file can then store its values as numbers.
+    pub is_numeric: bool,
+}
+
+/// Returns `None` if one of `items` can only be parsed.
+fn format_datetime(items: &[Item], time: DateTime<Utc>) -> Option<String> {
+    let mut text = String::new();
+    time.format_with_items(items.iter()).write_to(&mut text).ok()?;
+    Some(text)
+}
+
+fn has_only_digits(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 impl DatetimeFormat {
     /// Parses a strftime pattern, or `rfc2822`. It refuses the specifiers that chrono would misread silently.
     pub fn parse_flag(text: &str) -> anyhow::Result<Self> {
         if text == "rfc2822" {
-            return Ok(Self { text: text.into(), items: vec![Item::Fixed(Fixed::RFC2822)] });
+            return Ok(Self {
+                text: text.into(),
+                items: vec![Item::Fixed(Fixed::RFC2822)],
+                is_numeric: false,
+            });
         }
         // In Python, %f is a fraction. In chrono, it is a number of nanoseconds.
         let items = StrftimeItems::new(&text.replace(".%f", "%.f")).parse_to_owned();
@@ -37,7 +55,9 @@ impl DatetimeFormat {
             }
         }
         ensure!(has_year, "expected a strftime pattern with a year, or rfc2822; {EXAMPLE}");
-        Ok(Self { text: text.into(), items })
+        let is_numeric =
+            format_datetime(&items, DateTime::UNIX_EPOCH).is_some_and(|text| has_only_digits(&text));
+        Ok(Self { text: text.into(), items, is_numeric })
     }
 
     /// Returns the Unix milliseconds of `text`, if it has this format. Without an offset it is in UTC.
@@ -54,6 +74,10 @@ impl DatetimeFormat {
             true => parsed.to_naive_datetime_with_offset(offset_seconds).ok()?,
             false => parsed.to_naive_date().ok()?.and_time(NaiveTime::MIN),
         };
+        // Without separators, only the widths divide the fields: %m%d%y would read 11219, January 12, as November 21.
+        if self.is_numeric && format_datetime(&self.items, local_time.and_utc())? != text {
+            return None;
+        }
         Some(local_time.and_utc().timestamp_millis() - 1_000 * i64::from(offset_seconds))
     }
 }
@@ -71,6 +95,17 @@ pub fn parse_formatted_datetime(formats: &[DatetimeFormat], text: &str) -> anyho
         );
     }
     Ok(Some(time_ms))
+}
+
+/// Returns the text of `value`, if it is a number. A whole float has no point, since pandas stores integers with gaps
+/// as floats.
+pub fn format_number(value: &Value) -> Option<String> {
+    match value {
+        Value::Int(number) => Some(number.to_string()),
+        Value::Uint(number) => Some(number.to_string()),
+        Value::Float(number) | Value::RoundedFloat(number) => Some(number.to_string()),
+        _ => None,
+    }
 }
 
 /// Returns whether `text` is a date such as `00/00/0000`, which load files have for a missing one.

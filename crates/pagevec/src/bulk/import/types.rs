@@ -9,7 +9,7 @@ use pagevec_index::{
 };
 use serde_json::Value as Json;
 
-use super::datetime_format::{DatetimeFormat, is_zero_date, parse_formatted_datetime};
+use super::datetime_format::{DatetimeFormat, format_number, is_zero_date, parse_formatted_datetime};
 use crate::bulk::formats::{ColumnNames, RowLocations, is_similar_name};
 use crate::bulk::protocol::list_filterable_names;
 
@@ -24,7 +24,7 @@ pub struct TypeOptions {
     /// Unit of the numbers in datetime attributes [default: ms, and a number that suggests another unit is an error]
     #[arg(long, value_name = "UNIT")]
     pub datetime_unit: Option<DatetimeUnit>,
-    /// Form of the strings in datetime attributes beside ISO 8601: a strftime pattern such as %m/%d/%Y, or rfc2822; repeatable
+    /// Form of the values in datetime attributes beside ISO 8601: a strftime pattern such as %m/%d/%Y, or rfc2822; repeatable
     #[arg(long = "datetime-format", value_name = "FORMAT", value_parser = DatetimeFormat::parse_flag)]
     pub datetime_formats: Vec<DatetimeFormat>,
 }
@@ -163,9 +163,21 @@ impl TypeOptions {
                 Some(Value::Array(elements.collect::<anyhow::Result<_>>()?))
             }
             Value::Text(text) => parse_formatted_datetime(&self.datetime_formats, text)?.map(Value::Datetime),
-            _ => self.datetime_unit.map(|unit| unit.convert_value(value)),
+            _ => self.convert_number(value)?,
         };
         Ok(converted.unwrap_or_else(|| value.clone()))
+    }
+
+    /// Beside a format such as `%Y%m%d%H%M`, a number is read like the same digits in CSV: it is a Unix time only if it
+    /// matches no format and `--datetime-unit` is set.
+    fn convert_number(&self, value: &Value) -> anyhow::Result<Option<Value>> {
+        let unix_time = self.datetime_unit.map(|unit| unit.convert_value(value));
+        let has_numeric_format = self.datetime_formats.iter().any(|format| format.is_numeric);
+        let Some(text) = has_numeric_format.then(|| format_number(value)).flatten() else {
+            return Ok(unix_time);
+        };
+        let formatted_time = parse_formatted_datetime(&self.datetime_formats, &text)?.map(Value::Datetime);
+        Ok(formatted_time.or(unix_time).or(Some(Value::Text(text))))
     }
 
     /// Checks that no flag has missed the column that it was meant for. Declaring an unused attribute is allowed.

@@ -72,6 +72,21 @@ async fn datetime_formats_apply_to_every_file_format_beside_iso_8601() {
 }
 
 #[tokio::test]
+async fn a_format_without_separators_applies_to_numbers() {
+    let flags = format!("{DATE_SCHEMA} --datetime-format=%Y%m%d%H%M");
+    let files = create_rows_file(&[r#""sent":201901311200"#, r#""sent":201901311201.0"#]);
+    let expected =
+        json!([{"id": 0, "sent": "2019-01-31T12:00:00.000Z"}, {"id": 1, "sent": "2019-01-31T12:01:00.000Z"}]);
+    assert_rows(&files, &flags, expected).await;
+    let files = create_rows_file(&[r#""sent":201902311200"#]);
+    assert_refused(&files, &flags, "matches no --datetime-format").await;
+    let files = create_rows_file(&[r#""sent":1600000000000"#]);
+    let expected = json!([{"id": 0, "sent": "2020-09-13T12:26:40.000Z"}]);
+    assert_rows(&files, &format!("{flags} --datetime-unit=ms"), expected.clone()).await;
+    assert_rows(&files, &format!("{DATE_SCHEMA} --datetime-format=%m/%d/%Y"), expected).await;
+}
+
+#[tokio::test]
 async fn a_date_with_no_reading_or_with_two_is_refused() {
     let flags = format!("{DATE_SCHEMA} --datetime-format=%m/%d/%Y");
     for (date, flags, expected) in [
@@ -104,6 +119,10 @@ fn a_datetime_format_reads_times_and_offsets_exactly() {
         ("%d.%m.%y %H:%M:%S.%f", "04.03.21 22:15:00.25", Some(time_ms + 250)),
         ("%a, %d %b %Y %H:%M:%S %z", "Thu, 4 Mar 2021 23:15:00 +0100", Some(time_ms)),
         ("rfc2822", "4 Mar 2021 17:15 -0500 (EST)", Some(time_ms)),
+        ("%y%m%d%H%M", "2103042215", Some(time_ms)),
+        ("%m%d%y", "11219", None),
+        ("%Y%m%d", "2019111", None),
+        ("%s", "1614896100", Some(time_ms)),
         ("rfc2822", "Fri, 4 Mar 2021 17:15:00 -0500", None),
     ] {
         assert_eq!(parse_text(format, text), expected, "{text}");
