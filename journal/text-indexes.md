@@ -43,7 +43,10 @@ attribute, and its own delete filter was refused. A reserved attribute now count
 With the text stored once, a search that returns only ids would read 12% fewer bytes, and a row would take 16.6 kB in the bucket instead of 21.4 (calculated). A search that
 returns the text does not know its top 10 before it has read the vectors. To keep its single round, it would have to read the text of every candidate from the one copy: the
 third row, or 58% more requests, which cost more than bytes. So the text stays in the copies. The expectation of 40% more bytes per search was wrong: the read planner
-answers larger records with shorter ranges. Text that is much longer than its vector was not measured.
+answers larger records with shorter ranges.
+
+With 12,000 bytes of text on 30,000 such vectors, the three layouts took 4.10, 2.52 and 5.42 reads, and 1,656, 898 and 1,072 kB, in one run. Some searches of the first two took a second round. So for text of four times
+its vector, storing it once would save a search for ids 39% of its reads, and cost one that returns the text at least 32% more. No layout with the text stored once was built.
 
 ## Cost of the filters
 
