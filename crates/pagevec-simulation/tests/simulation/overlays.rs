@@ -1,6 +1,7 @@
 //! Patches that a flush has stored as overlays. The model checks every read, and the stored overlays.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use pagevec_node::ErrorCode;
 use pagevec_simulation::{Patch, Query, Topology, run_scenario};
@@ -73,22 +74,37 @@ fn layers_stay_few_and_an_export_keeps_those_that_a_flush_merges() {
     });
 }
 
+/// Resumes a compaction `resume_delay` after the commit of the last flush. Returns how often it has resolved late patches.
+async fn flush_patches_during_compaction(simulation: &Arc<Simulation>, resume_delay: Duration) -> u64 {
+    let upload = start_compaction(simulation).await;
+    flush_patch(simulation, 10..30, Patch { group: Some(71), serial: Some(9000) }).await;
+    flush_patch(simulation, 15..35, NEW_GROUP).await;
+    delete_rows(simulation, 15..17).await;
+    upsert_rows(simulation, 0, 20..21).await;
+    flush_patch(simulation, [0], NEW_GROUP).await;
+    assert_eq!(count_publications(simulation, PublicationKind::Compaction), 0);
+    if !resume_delay.is_zero() {
+        tokio::time::sleep(resume_delay).await;
+    }
+    drop(upload);
+    simulation.wait_until_settled(NAME).await;
+    assert_new_group_count(simulation, 18).await;
+    simulation.get_event_count("compaction with late patches")
+}
+
 #[test]
 fn compaction_keeps_the_patches_that_are_flushed_while_it_runs() {
     run_scenario(Topology::default(), async |simulation| {
-        let upload = start_compaction(&simulation).await;
-        flush_patch(&simulation, 10..30, Patch { group: Some(71), serial: Some(9000) }).await;
-        flush_patch(&simulation, 15..35, NEW_GROUP).await;
-        delete_rows(&simulation, 15..17).await;
-        upsert_rows(&simulation, 0, 20..21).await;
-        flush_patch(&simulation, [0], NEW_GROUP).await;
-        assert_eq!(count_publications(&simulation, PublicationKind::Compaction), 0);
         // The leader records the patches of a flush only when the reply to its commit arrives.
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-        drop(upload);
-        simulation.wait_until_settled(NAME).await;
-        assert_eq!(simulation.get_event_count("compaction with late patches"), 1);
-        assert_new_group_count(&simulation, 18).await;
+        assert_eq!(flush_patches_during_compaction(&simulation, Duration::from_millis(500)).await, 1);
+    });
+}
+
+#[test]
+fn compaction_keeps_the_patches_of_a_flush_whose_reply_is_outstanding() {
+    run_scenario(Topology::default(), async |simulation| {
+        let resolution_count = flush_patches_during_compaction(&simulation, Duration::ZERO).await;
+        assert!((1..=2).contains(&resolution_count), "late patches were resolved {resolution_count} times");
     });
 }
 
