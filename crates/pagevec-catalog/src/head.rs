@@ -3,6 +3,7 @@
 //! The names of fields and variants are the stored format: see `docs/internals/format.md`.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +101,9 @@ pub struct Head<S, I> {
     /// Set by a deletion or a restore. See [`Self::get_origin_time_ms`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin_time_ms: Option<u64>,
+    /// The versions that each recovery or restore has skipped. This head lacks their writes, which a backup can have.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipped_versions: Vec<Range<u64>>,
 }
 
 /// Names a manifest and the search effort that the recall check chose for it.
@@ -271,6 +275,7 @@ impl<S, I> Default for Head<S, I> {
             purge: Purge::default(),
             restore: None,
             origin_time_ms: None,
+            skipped_versions: Vec::new(),
         }
     }
 }

@@ -234,6 +234,7 @@ where
     let max_version = source.version.max(current.content.0.version).max(copy.content.0.version);
     let max_version = max_version.max(head.restore.map_or(0, |progress| progress.backup_version));
     let version = time_ms.max(max_version.max(max_epoch) + SKIPPED_VERSION_COUNT);
+    head.skipped_versions.push(source_version + 1..version);
     let mut head = Head {
         version,
         commits_in_copy: true,

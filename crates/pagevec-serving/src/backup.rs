@@ -1,5 +1,6 @@
 //! What a backup reads besides the rows, and the requests of a restore. See `journal/backups.md`.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ pub struct BackupStatus {
     pub is_readable: bool,
     /// See [`Head::get_origin_time_ms`].
     pub origin_time_ms: u64,
+    /// See [`Head::skipped_versions`].
+    pub skipped_versions: Vec<Range<u64>>,
     /// The version of the last purge, or 0.
     pub purge_version: u64,
     /// Those that do not expire, oldest first.
@@ -50,6 +53,7 @@ impl BackupStatus {
             version: head.version,
             is_readable: head.schema.is_some() && check_readable_namespace(name, head).is_ok(),
             origin_time_ms: head.get_origin_time_ms(),
+            skipped_versions: head.skipped_versions.clone(),
             purge_version: head.purge.requested_version,
             snapshots: snapshots.collect(),
             restore: head.restore,

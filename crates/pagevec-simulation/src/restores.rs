@@ -64,7 +64,13 @@ impl Simulation {
                 created_at_ms: 1,
             };
             let change = match step_index == last_index {
-                true => RestoreChange::Finish { restore_id, step_index, origin_time_ms, created_at_ms: 1 },
+                true => RestoreChange::Finish {
+                    restore_id,
+                    step_index,
+                    origin_time_ms,
+                    created_at_ms: 1,
+                    skipped_versions: Vec::new(),
+                },
                 false => RestoreChange::AddSnapshot { restore_id, step_index, snapshot },
             };
             self.change_restore(name, change).await?;

@@ -49,7 +49,13 @@ async fn stored_restore_hides_its_rows_until_it_is_finished() {
     assert_eq!(node.count(&scope, None).await.unwrap_err().code, ErrorCode::Conflict);
     let service = node.get_retention_service();
     let restore_id = service.change_restore(FIXTURE.name, BEGIN).await.unwrap().restore.unwrap().id;
-    let finish = RestoreChange::Finish { restore_id, step_index: 0, origin_time_ms: 5, created_at_ms: 5 };
+    let finish = RestoreChange::Finish {
+        restore_id,
+        step_index: 0,
+        origin_time_ms: 5,
+        created_at_ms: 5,
+        skipped_versions: Vec::new(),
+    };
     let status = service.change_restore(FIXTURE.name, finish).await.unwrap();
     assert_eq!(status.snapshots[0].original_version, 8);
     let mut expected = Table::new();

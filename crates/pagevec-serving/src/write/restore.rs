@@ -1,6 +1,8 @@
 //! The state transitions of a restore from a backup. A repetition of any of them has no further effect.
 //! See `journal/backups.md`.
 
+use std::ops::Range;
+
 use pagevec_catalog::{Job, Pin, RESTORES_FEATURE, RestoreProgress, RestoreStep};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::SchemaUpdate;
@@ -39,8 +41,14 @@ pub enum RestoreChange {
     BeginStep { restore_id: u64, step_index: u32, declaration: SchemaUpdate, receipts: BackupReceipts },
     /// Pins the published rows of a step.
     AddSnapshot { restore_id: u64, step_index: u32, snapshot: BackupSnapshot },
-    /// Opens the namespace to clients, with the published rows of a step.
-    Finish { restore_id: u64, step_index: u32, origin_time_ms: u64, created_at_ms: u64 },
+    /// Opens the namespace to clients, with the published rows of a step. `skipped_versions` are those of the backup.
+    Finish {
+        restore_id: u64,
+        step_index: u32,
+        origin_time_ms: u64,
+        created_at_ms: u64,
+        skipped_versions: Vec<Range<u64>>,
+    },
 }
 
 impl From<RestoreChange> for Control {
@@ -95,8 +103,11 @@ impl RestoreChange {
             }
             Self::Finish { origin_time_ms, .. }
                 if head.restore.is_none() && head.origin_time_ms == Some(origin_time_ms) => {}
-            Self::Finish { restore_id, step_index, origin_time_ms, created_at_ms } => {
+            Self::Finish { restore_id, step_index, origin_time_ms, created_at_ms, ref skipped_versions } => {
                 check_published_step(name, head, restore_id, step_index)?;
+                let backup_version = find_restore(name, head, restore_id)?.backup_version;
+                head.skipped_versions = skipped_versions.clone();
+                head.skipped_versions.push(backup_version + 1..head.version);
                 head.restore = None;
                 head.origin_time_ms = Some(origin_time_ms);
                 head.created_at_ms = created_at_ms;
@@ -122,7 +133,7 @@ fn check_destination(name: &str, head: &Head, origin_time_ms: u64, undoes_deleti
     } else if head.jobs.iter().any(|job| matches!(job.kind, JobKind::Import(_))) {
         "cannot begin while an import of that name is open"
     } else if head.origin_time_ms == Some(origin_time_ms) && !undoes_deletion {
-        "would undo its deletion"
+        "would undo its deletion; see --undo-deletion"
     } else {
         return Ok(());
     };

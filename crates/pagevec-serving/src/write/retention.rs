@@ -156,6 +156,7 @@ fn delete_namespace(name: &str, head: &mut Head, now_ms: u64) -> Result<()> {
         deleted_at_ms: Some(now_ms),
         purge: head.purge.clone(),
         origin_time_ms: Some(head.get_origin_time_ms()),
+        skipped_versions: head.skipped_versions.clone(),
         ..Head::default()
     };
     Ok(())

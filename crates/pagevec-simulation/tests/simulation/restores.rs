@@ -56,6 +56,7 @@ fn unfinished_restore_refuses_clients_and_the_delayed_requests_of_a_replaced_one
             receipts: Default::default(),
         };
         let finish = |step_index| RestoreChange::Finish {
+            skipped_versions: Vec::new(),
             restore_id,
             step_index,
             origin_time_ms: 1,

@@ -17,7 +17,7 @@ pub fn open_bucket(store: &TestStore) -> Store {
     Store::open(&config, Environment::system(1)).unwrap()
 }
 
-fn create_recovery_command(store: &TestStore, namespace: &str) -> Command {
+pub fn create_recovery_command(store: &TestStore, namespace: &str) -> Command {
     let mut command = create_command();
     command.args([
         "recover-head",

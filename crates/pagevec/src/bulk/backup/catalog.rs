@@ -3,10 +3,11 @@
 //! The names of fields and files are the stored format: see `docs/internals/format.md`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
-use pagevec_node::{BackupSnapshot, VersionMetadata};
+use pagevec_node::{BackupSnapshot, BackupStatus, VersionMetadata};
 use pagevec_storage::{ObjectVersion, seal, unseal};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,9 @@ pub type BackupIndex = BTreeMap<String, NamespaceRecord>;
 pub struct NamespaceRecord {
     /// See [`pagevec_node::BackupStatus::origin_time_ms`].
     pub origin_time_ms: u64,
+    /// See [`BackupStatus::skipped_versions`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipped_versions: Vec<Range<u64>>,
     /// The version of `current`.
     pub version: u64,
     /// No pack has a row that was deleted up to this version, unless a snapshot has it.
@@ -49,6 +53,13 @@ impl NamespaceRecord {
     /// Returns the versions of the snapshots, and then the current one.
     pub fn list_versions(&self) -> impl Iterator<Item = &VersionRecord> {
         self.snapshots.iter().map(|(_, version)| version).chain([&self.current])
+    }
+
+    /// Returns whether `status` describes the version of this record or a successor of it.
+    pub fn is_ancestor_of(&self, status: &BackupStatus) -> bool {
+        status.origin_time_ms == self.origin_time_ms
+            && status.version >= self.version
+            && !status.skipped_versions.iter().any(|versions| versions.contains(&self.version))
     }
 
     pub fn describe_content(&self) -> String {

@@ -70,7 +70,7 @@ impl NamespaceBackup<'_> {
         ensure!(status.restore.is_none(), "its restore is unfinished");
         if let Some(previous) = self.previous {
             ensure!(
-                status.origin_time_ms == previous.origin_time_ms && status.version >= previous.version,
+                previous.is_ancestor_of(&status),
                 "the cluster has neither version {} of the backup nor a successor of it: restore the namespace first, \
                  or back up this cluster to another destination",
                 previous.version
@@ -110,13 +110,16 @@ impl NamespaceBackup<'_> {
         }
         let mut record = NamespaceRecord {
             origin_time_ms: status.origin_time_ms,
+            skipped_versions: status.skipped_versions,
             version,
             purged_version: self.previous.map_or(0, |previous| previous.purged_version),
             current,
             snapshots,
             packs: BTreeMap::new(),
         };
-        let must_erase = status.purge_version > record.purged_version || self.has_unblocked_purge(&record);
+        let must_erase = status.purge_version > record.purged_version
+            || self.has_unblocked_purge(&record)
+            || self.was_recreated(&record);
         record.purged_version = record.purged_version.max(status.purge_version.min(version));
         run_until_stopped(self.context.stop_signal.clone(), self.compact_packs(&mut record, must_erase))
             .await?;
@@ -136,6 +139,13 @@ impl NamespaceBackup<'_> {
         let mut snapshots = self.previous.into_iter().flat_map(|previous| &previous.snapshots);
         snapshots
             .any(|(snapshot, _)| snapshot.original_version < record.purged_version && is_released(snapshot))
+    }
+
+    /// Returns whether the namespace of the previous backup has been deleted. Its packs can have rows of `record` too.
+    fn was_recreated(&self, record: &NamespaceRecord) -> bool {
+        self.previous.is_some_and(|previous| {
+            previous.current.metadata.created_at_ms != record.current.metadata.created_at_ms
+        })
     }
 
     /// Exports a snapshot or else the current version, and returns that version and its record.

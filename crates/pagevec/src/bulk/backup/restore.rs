@@ -124,10 +124,7 @@ impl NamespaceRestore<'_> {
     async fn restore_namespace(&self, undoes_deletion: bool) -> anyhow::Result<String> {
         let &NamespaceRecord { origin_time_ms, version: backup_version, .. } = self.record;
         let status: BackupStatus = self.pool.get_json(&format!("{}/backup", self.path)).await?;
-        if status.restore.is_none()
-            && status.origin_time_ms == origin_time_ms
-            && status.version >= backup_version
-        {
+        if status.restore.is_none() && self.record.is_ancestor_of(&status) {
             if status.is_readable {
                 return Ok(format!("the cluster has a successor of its {}", self.record.describe_content()));
             }
@@ -151,7 +148,9 @@ impl NamespaceRestore<'_> {
         }
         let step_index = steps.len() as u32 - 1;
         let created_at_ms = self.record.current.metadata.created_at_ms;
-        let finish = RestoreChange::Finish { restore_id, step_index, origin_time_ms, created_at_ms };
+        let skipped_versions = self.record.skipped_versions.clone();
+        let finish =
+            RestoreChange::Finish { restore_id, step_index, origin_time_ms, created_at_ms, skipped_versions };
         let version = self.send_change(finish).await?.version;
         Ok(format!("restored {} as version {version}", self.record.describe_content()))
     }

@@ -7,7 +7,7 @@ use pagevec_storage::Priority;
 use rustix::process::Signal;
 
 use super::*;
-use crate::head_recovery::open_bucket;
+use crate::head_recovery::{create_recovery_command, open_bucket};
 use crate::support::send_signal;
 
 const NODE_FLAGS: &[&str] = &["--gc-grace", "0s"];
@@ -23,6 +23,11 @@ impl Deployment {
     async fn start_empty() -> Self {
         let store = start_store();
         Self { node: Node::start(&store, NODE_FLAGS).await, store }
+    }
+
+    /// Without an indexer, only requests change the bucket.
+    async fn start_query_node(store: TestStore) -> Self {
+        Self { node: Node::start(&store, &["--role", "query"]).await, store }
     }
 
     fn create_command(&self, subcommand: &str, location: impl AsRef<Path>) -> Command {
@@ -296,6 +301,114 @@ async fn a_restore_from_a_damaged_file_hides_the_namespace_until_it_is_repeated(
     assert!(
         expect_failure(&mut source.create_command("backup", directory)).await.contains("it is not empty")
     );
+}
+
+/// Checks that both commands refuse `docs`, because `deployment` lacks writes of the backup in `directory`.
+async fn expect_diverged_history(deployment: &Deployment, directory: &Path) {
+    let message = expect_failure(&mut deployment.create_command("backup", directory)).await;
+    assert!(message.contains("docs: the cluster has neither version"), "{message}");
+    let message = expect_failure(&mut deployment.create_command("restore", directory)).await;
+    assert!(message.contains("would overwrite an existing namespace"), "{message}");
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_restored_from_an_older_backup_does_not_replace_a_newer_one() {
+    let source = Deployment::start_empty().await;
+    let directory = tempfile::tempdir().unwrap();
+    let older_directory = &directory.path().join("older");
+    let newer_directory = &directory.path().join("newer");
+    source.write_rows("docs", json!({"upsert_rows": create_rows(0..2)})).await;
+    expect_success(&mut source.create_command("backup", older_directory)).await;
+    source.write_rows("docs", json!({"upsert_rows": create_rows(2..4), "deletes": [0]})).await;
+    source.create_snapshot("hold").await;
+    expect_success(&mut source.create_command("backup", newer_directory)).await;
+
+    let first_target = Deployment::start_empty().await;
+    expect_success(&mut first_target.create_command("restore", older_directory)).await;
+    expect_diverged_history(&first_target, newer_directory).await;
+    expect_success(&mut first_target.create_command("backup", older_directory)).await;
+    let second_target = Deployment::start_empty().await;
+    expect_success(&mut second_target.create_command("restore", older_directory)).await;
+    expect_diverged_history(&second_target, newer_directory).await;
+
+    second_target.send_request(Method::DELETE, "/v2/namespaces/docs", Json::Null).await;
+    expect_failure(&mut second_target.create_command("backup", newer_directory)).await;
+    let flags = ["--namespace", "docs", "--undo-deletion"];
+    expect_success(second_target.create_command("restore", newer_directory).args(flags)).await;
+    assert!(second_target.read_content().await == source.read_content().await);
+    expect_success(&mut second_target.create_command("backup", newer_directory)).await;
+}
+
+#[tokio::test]
+async fn a_recovery_of_a_version_before_a_backup_does_not_replace_that_backup() {
+    let source = Deployment::start_query_node(start_store()).await;
+    let directory = tempfile::tempdir().unwrap();
+    let older_directory = &directory.path().join("older");
+    let newer_directory = &directory.path().join("newer");
+    let bucket = open_bucket(&source.store);
+    let list_keys = async || {
+        let entries = bucket.list("", None, None, Priority::Head).await.unwrap();
+        Vec::from_iter(entries.into_iter().map(|entry| entry.key))
+    };
+    source.write_rows("docs", json!({"upsert_rows": create_rows(0..2)})).await;
+    expect_success(&mut source.create_command("backup", older_directory)).await;
+    let replicated_keys = list_keys().await;
+    source.write_rows("docs", json!({"upsert_rows": create_rows(2..4), "deletes": [0]})).await;
+    expect_success(&mut source.create_command("backup", newer_directory)).await;
+    let Deployment { node, store } = source;
+    drop(node);
+    let mut missing_keys = list_keys().await;
+    missing_keys.retain(|key| !replicated_keys.contains(key));
+    bucket.delete(missing_keys).await.unwrap();
+
+    expect_success(create_recovery_command(&store, "docs").arg("--accept-data-loss")).await;
+    let replica = Deployment::start_query_node(store).await;
+    expect_diverged_history(&replica, newer_directory).await;
+    expect_success(&mut replica.create_command("backup", older_directory)).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replica has replaced the newer backup")]
+async fn a_complete_replica_of_a_version_before_a_backup_does_not_replace_that_backup() {
+    let source = Deployment::start_query_node(start_store()).await;
+    let directory = tempfile::tempdir().unwrap();
+    source.write_rows("docs", json!({"upsert_rows": create_rows(0..2)})).await;
+    let store = start_store();
+    let source_bucket = open_bucket(&source.store);
+    let replica_bucket = open_bucket(&store);
+    for entry in source_bucket.list("", None, None, Priority::Head).await.unwrap() {
+        if !entry.key.starts_with("nodes/")
+            && let Some((content, _)) = source_bucket.get(&entry.key, Priority::Head).await.unwrap()
+        {
+            replica_bucket.put(&entry.key, content, Priority::Head).await.unwrap();
+        }
+    }
+    source.write_rows("docs", json!({"deletes": [0]})).await;
+    expect_success(&mut source.create_command("backup", directory.path())).await;
+    let lost_version = source.write_rows("docs", json!({"deletes": [1]})).await;
+
+    let replica = Deployment::start_query_node(store).await;
+    for _ in 0..lost_version {
+        replica.write_rows("docs", json!({"upsert_rows": create_rows(2..3)})).await;
+    }
+    let output = replica.create_command("backup", directory.path()).output().await.unwrap();
+    assert!(!output.status.success(), "the replica has replaced the newer backup");
+}
+
+#[tokio::test]
+async fn a_deleted_namespace_leaves_the_next_backup_although_its_successor_has_most_of_its_rows() {
+    let source = Deployment::start_empty().await;
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let mut rows = create_rows(0..10);
+    rows[9]["text"] = SECRET.into();
+    source.write_rows("docs", json!({"upsert_rows": rows})).await;
+    measure_backup(&source, directory).await;
+    assert!(has_secret(directory));
+    source.send_request(Method::DELETE, "/v2/namespaces/docs", Json::Null).await;
+    source.write_rows("docs", json!({"upsert_rows": create_rows(0..9)})).await;
+    measure_backup(&source, directory).await;
+    assert!(!has_secret(directory));
 }
 
 /// `backup_1/` is never written again. It has a namespace whose snapshot has a row that was deleted later.
