@@ -139,8 +139,17 @@ pub(crate) fn check_fusion(rows: &[FoundRow], results: &[ReadResult], variant: u
         let terms = ranks.zip(&fusion.weights);
         terms.filter_map(|(rank, weight)| Some(weight / (fusion.rank_constant as usize + rank?) as f64)).sum()
     };
-    let score_row =
-        |row: &FoundRow| Hit { distance: compute_score(&row.id) as f32, ..create_hit(row.clone()) };
+    // A row has the fields that any list includes.
+    let score_row = |row: &FoundRow| {
+        let occurrences = lists.iter().flatten().filter(|hit| hit.id == row.id);
+        let listed_attributes = Vec::from_iter(occurrences.clone().flat_map(|hit| &hit.attributes));
+        let mut attributes = row.attributes.clone().filter(|_| !listed_attributes.is_empty());
+        if let Some(attributes) = &mut attributes {
+            attributes.retain(|name| listed_attributes.iter().any(|listed| listed.get(name).is_some()));
+        }
+        let vector = row.vector.clone().filter(|_| occurrences.clone().any(|hit| hit.vector.is_some()));
+        Hit { id: row.id.clone(), distance: compute_score(&row.id) as f32, vector, attributes }
+    };
     let listed_ids = BTreeSet::from_iter(lists.iter().flatten().map(|hit| &hit.id));
     let mut expected = Vec::from_iter(rows.iter().filter(|row| listed_ids.contains(&row.id)).map(score_row));
     expected.sort_by(|left, right| right.distance.total_cmp(&left.distance).then(left.id.cmp(&right.id)));
