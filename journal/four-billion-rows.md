@@ -59,3 +59,25 @@ That is 187 core-hours of machine time per billion rows, against a goal of 100 a
 
 An earlier build had a p99 of 405 ms on 200 machines of one core, for an unknown reason. The question for separate machines: does this release hold 300 ms there for ten minutes,
 with 100 million rows, 2,000 Zipf queries/s and 350 written rows/s? Processes on one machine share their cores and their network stack, so they cannot answer it.
+
+**It does not.** Commit `d2043c11`, 200 query hosts of one core, 20 store hosts of 8 cores, two of them also indexers, and the `brief` profile. Single runs; the history checker found no violation.
+
+| | Ten minutes | 50 s with the loss of a node |
+|---|---|---|
+| p50 / p99, ms | 146 / **682** | 155 / **1,181** |
+| Failed queries | **0.39%**, nearly all 429 | **0.86%** |
+| Recall | 0.972 | 0.973 |
+| Write p50 / p99, ms, none failed | 369 / 1,023 | 341 / 777 |
+
+| Stage of the ten minutes, ms | Mean | p99 | Mean of the slowest 1% |
+|---|---|---|---|
+| Coordinator's queue | 11 | 176 | 276 |
+| Calls to owners | 52 | 243 | 245 |
+| Store reads | 77 | 139 | 125 |
+| Between the client and the node | 7 | 79 | 88 |
+
+The tail is waiting for a CPU, and not the store. A query took 20 ms of CPU time in 23 calls, so the nodes used 40 of the 200 cores. But the hosts were busy for 109: the rest is outside
+the nodes, where the network's user-space tunnel and the store's gateway run on the same single core. Steal time was 3.7%, and 18% on the host with the most slow queries. With 23 calls, many queries meet a core that is taken.
+Beside that, the run had over 50 publications. Each push-down added a run to all 84 regions, so the namespace had up to 337 runs, and a query took 42 segment tasks.
+
+The series by second were lost with the machines, so the shares of these causes are unknown, and so is why this is worse than 405 ms. The restart of all 200 nodes before the run took under 35 s.
