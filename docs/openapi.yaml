@@ -725,7 +725,7 @@ paths:
   /v1/promote:
     post:
       operationId: promoteFleet
-      summary: Make the fleet of this node the active one, and fence up to 256 namespaces; needs a key without prefixes. It can be repeated
+      summary: Make the fleet of this node the active one, and fence up to 64 namespaces; needs a key without prefixes. It can be repeated
       x-access: admin
       x-actions: [admin]
       requestBody:

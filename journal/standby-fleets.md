@@ -27,7 +27,7 @@ the next standby. The name defaults to the release. The protocol version was the
 would then have joined the active fleet as a writer. The name was first the optional value of `--standby`, which made `PAGEVEC_STANDBY=false` a standby.
 
 **Writes do not wait for the pass over the heads.** The first design fenced all heads and then enabled writes. With the test store's 20 to 80 ms
-and a busy machine, 272 namespaces take 12 to 17 s, so a few hundred would exceed the 15 s that writes may pause. Now the record is swapped first, and
+and a busy machine, 272 namespaces take 5 to 27 s even with 32 fences at once, which would exceed the 15 s that writes may pause. Now the record is swapped first, and
 each commit fences its own head before it stores anything. The pass is the same call for each name, so it needs no state to be repeated.
 
 **The fence lists the artifacts once, not for each attempt.** A new version on a head that was rolled back with its copy would take the number that
@@ -38,6 +38,10 @@ checks of a normal commit, which takes four or more, would never win (calculated
 record, which decides. Heads that are copied without the record therefore remain writable. A creation has no head, and costs one more GET.
 
 ## What did not work
+
+The pass first ran 32 fences at once, and so up to 1,024 listings with the priority of queries. In one of 11 runs, on a machine with a load of about 100, 15 of 1,763
+queries were refused as overloaded, and a client waited 9.3 s between two writes. The run recorded neither their times nor their messages, so the pass is only the likely cause.
+With four fences at once it takes 18 to 36 s, and four runs had no failure and at most 1.9 s. That is too few to prove a fix.
 
 Release 0.2.0 reads nothing shared when it creates a namespace, except whether `created/!complete` exists. So no stored state can fence its
 creations. Such a namespace is as valid as any from before the promotion.

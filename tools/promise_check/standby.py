@@ -22,7 +22,7 @@ from .history import Json
 OLD_QUERY_NODES, NEW_QUERY_NODES = ["query-0", "query-1"], ["query-2", "query-3"]
 OLD_NODES, NEW_NODES = [*OLD_QUERY_NODES, "indexer-0"], [*NEW_QUERY_NODES, "indexer-1"]
 NAMESPACES = ["first", "second"]
-# More than one page of a promotion.
+# Several pages of a promotion.
 IDLE_NAMESPACES = [f"idle-{index:03}" for index in range(270)]
 WRITER_COUNT = 4
 SEARCHER_COUNT = 4
@@ -52,6 +52,8 @@ class TwoFleets(Cluster):
         except (OSError, http.client.HTTPException) as error:
             return "outcome_unknown", {"error": repr(error)}
         response = json.loads(content)
+        if status != 200 and path.endswith("/query"):
+            print(f"{node} failed a query: {response}", flush=True)
         return "ok" if status == 200 else response["code"], response
 
     def write_row(self, node: str, name: str) -> str:
@@ -123,6 +125,7 @@ class StandbyCheck:
         self.query_nodes = OLD_QUERY_NODES
         self.write_nodes = OLD_QUERY_NODES
         self.outcome_counts: Counter[tuple[str, str]] = Counter()
+        self.search_durations: list[float] = []
         self.is_stopped = threading.Event()
         self.pool = ThreadPoolExecutor(64)
 
@@ -143,9 +146,11 @@ class StandbyCheck:
         while not self.is_stopped.wait(0.02):
             query = {"rank_by": ["vector", "ANN", generate_vector(source)], "top_k": 10}
             path = f"/v2/namespaces/{source.choice(NAMESPACES)}/query"
+            start = time.monotonic()
             self.outcome_counts[
                 "query", self.fleets.call_node(source.choice(self.query_nodes), path, query)[0]
             ] += 1
+            self.search_durations.append(time.monotonic() - start)
 
     def start_clients(self) -> list[Future[None]]:
         for writer in self.writers:
@@ -198,7 +203,9 @@ class StandbyCheck:
         # In the mode "busy", half of the writes reach the old fleet until the promotion has ended.
         self.write_nodes = OLD_QUERY_NODES + NEW_QUERY_NODES if mode == "busy" else NEW_QUERY_NODES
         start = time.monotonic()
+        self.search_durations.clear()
         print(fleets.promote_fleet(), f"({time.monotonic() - start:.1f} s)", flush=True)
+        print(f"slowest search during the promotion: {max(self.search_durations):.1f} s", flush=True)
         self.write_nodes = NEW_QUERY_NODES
         time.sleep(2 * PHASE_SECONDS)
         self.signal_old_nodes(signal.SIGCONT)

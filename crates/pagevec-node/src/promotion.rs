@@ -12,8 +12,9 @@ use tokio::time::{Instant, sleep};
 use crate::Node;
 
 /// The heads that one call of [`Node::promote_fleet`] fences.
-const PAGE_SIZE: usize = 256;
-const FENCE_CONCURRENCY: usize = 32;
+const PAGE_SIZE: usize = 64;
+/// Each fence sends 32 listings at once, with the priority of queries. See `journal/standby-fleets.md`.
+const FENCE_CONCURRENCY: usize = 4;
 /// A fence competes with the commits of the other fleet. Its attempts end this long after the start of the page.
 const FENCE_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const FENCE_RETRY_DELAY: Duration = Duration::from_millis(100);

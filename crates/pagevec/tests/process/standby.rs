@@ -8,7 +8,7 @@ use crate::support::{Node, create_command, create_serve_command, expect_failure,
 
 const WRITER_KEY: &str = "dummy-writer-key-0000";
 /// More than one page of a promotion.
-const NAMESPACE_COUNT: usize = 257;
+const NAMESPACE_COUNT: usize = 65;
 
 #[tokio::test]
 async fn standby_reads_until_an_admin_promotes_it() {
@@ -29,9 +29,9 @@ async fn standby_reads_until_an_admin_promotes_it() {
         ["--standby", "--role", "query", "--api-key", ADMIN_KEY, "--api-keys-file", path.to_str().unwrap()];
     let node = Node::start(&store, &flags).await;
     let api = node.api.with_key(ADMIN_KEY);
-    old_api.upsert_row("docs-99", 2).await.expect_success();
-    assert_eq!(api.count_rows("docs-99").await.expect_success()["aggregations"]["count"], 2);
-    let refusal = api.upsert_row("docs-99", 3).await;
+    old_api.upsert_row("docs-9", 2).await.expect_success();
+    assert_eq!(api.count_rows("docs-9").await.expect_success()["aggregations"]["count"], 2);
+    let refusal = api.upsert_row("docs-9", 3).await;
     refusal.expect_error(503, "standby", "pagevec promote");
     assert!(refusal.headers.contains_key("retry-after"));
     let status = api.get_path("/v1/status?page_size=1").await.expect_success();
@@ -52,12 +52,12 @@ async fn standby_reads_until_an_admin_promotes_it() {
         "{output:?}"
     );
     // The first name is the only one of the second page.
-    for name in ["docs-99", "docs-0", "new"] {
+    for name in ["docs-9", "docs-0", "new"] {
         old_api.upsert_row(name, 4).await.expect_error(503, "standby", "active fleet");
     }
 
     drop(node);
     let node = Node::start(&store, &flags).await;
-    node.api.with_key(WRITER_KEY).upsert_row("docs-99", 3).await.expect_success();
-    assert_eq!(old_api.count_rows("docs-99").await.expect_success()["aggregations"]["count"], 3);
+    node.api.with_key(WRITER_KEY).upsert_row("docs-9", 3).await.expect_success();
+    assert_eq!(old_api.count_rows("docs-9").await.expect_success()["aggregations"]["count"], 3);
 }
