@@ -50,7 +50,7 @@ had frame pointers. That build is only 5% slower there, against 14% side by side
 
 ## The LanceDB comparison
 
-`docs/performance.md` has the last series. The first, at `fe3b464` and `4212f91`, and the second, at `0965105`, gave these queries/s at equal recall:
+`git show 3e8d3a9:docs/performance.md` has the last series. The first, at `fe3b464` and `4212f91`, and the second, at `0965105`, gave these queries/s at equal recall:
 
 | B/row | pagevec | LanceDB | Ratio by round |
 |---|---|---|---|

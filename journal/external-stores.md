@@ -100,5 +100,5 @@ its last answer for 240 s. A credential that is issued with less time left can o
 
 No full distribution of S3's latency was found, only medians and p99s (`docs/internals/test-store.md`). The log-normal through them has a p90 of 55 ms, where the
 source of the medians measured 40, so it is pessimistic there. It has no correlated slowness, which is optimistic. With it the median of a query falls from 77 to 52 ms,
-and the p99 rises from 97 to 118 ms (`docs/performance.md`). The slowest 1% spend 123 to 124 ms in `read`, none in `version_check`, and 5 ms elsewhere at the node. Hedges add 4% of reads.
+and the p99 rises from 97 to 118 ms (`git show 3e8d3a9:docs/performance.md`). The slowest 1% spend 123 to 124 ms in `read`, none in `version_check`, and 5 ms elsewhere at the node. Hedges add 4% of reads.
 An earlier hedge is the obvious lever. It costs reads, and was not tried.

@@ -64,7 +64,7 @@ What remains: fewer calls; the owners' allocations per segment, which are the la
 
 ## LanceDB
 
-[docs/performance.md](../docs/performance.md#capacity-against-lancedb) has the series. The target was a ratio no worse than that of 0.1.0. **It was missed,** by 0 to 20% over HTTP and by 8 to 16% over TLS.
+`git show 3e8d3a9:docs/performance.md` has the series. The target was a ratio no worse than that of 0.1.0. **It was missed,** by 0 to 20% over HTTP and by 8 to 16% over TLS.
 
 - The machine had no BF16, so embedding 1M rows would have taken about 45 minutes. At 200,000 rows, without profile-guided builds and on an older CPU, 0.1.0 itself has 2.3 instead of 5.3 to 7.2.
   Those three causes were not separated.
