@@ -174,7 +174,7 @@ An entry describes the code of its time, and its decision is current unless mark
 ## Measurements
 
 - [The baseline, and measuring on a shared machine](baseline.md)
-- [The comparison with 0.1.0 at 1M rows](release-comparison.md)
+- [Comparisons between releases](release-comparison.md)
 - [Faults at peak load](faults.md)
 - [What broke at 100 million rows](scale.md)
 - [Shards and spectral codes on a fleet, against 0.1.0](fleet-comparison.md)

@@ -27,3 +27,9 @@ because the stock SDKs send neither a version nor a key. `serve --require-idempo
 | The head and its copy are rolled back, and the marker is slow | [Wait for the marker](bugs/slow-marker-hides-rollback.md) | Every query would fail while the store blocks that one object. That is an ordinary fault, and a rollback is not |
 | An object is damaged, and a node joins | [Transfer segments between nodes](bugs/join-drops-last-replica-of-lost-object.md); not built | The failure is explicit, and the last replica would still end with its process |
 | A query follows the quantization error of a row | [A bound that holds for every query](bugs/knn-bound-is-statistical.md) | Rows with equal codes differ only in their records. A query read 1,123 MB instead of 85 among 100,000 rows, and all queries failed among 500,000 |
+
+## A stale replica and its backup
+
+A complete replica that replaces its source is a bucket that has been rolled back as a whole, so nothing in it shows the later versions. The backup has them, and refuses the replica while that has a lower
+version. After enough writes, the replica has reused those numbers, and counts as a successor. `recover-head` records the skipped versions, which keeps the refusal. An untried alternative stores the id of each backup
+in the head. That makes every backup a write, with one entry for each destination.

@@ -125,7 +125,7 @@ def open_endpoints(arguments: argparse.Namespace, stack: contextlib.ExitStack, s
     endpoints: Endpoints = {"http": (store_url, {})}
     if "tls" in arguments.transports:
         url, certificate_path = stack.enter_context(start_tls_proxy(store_url, arguments.other_cpus))
-        endpoints["tls"] = (url, {"SSL_CERT_FILE": str(certificate_path)})
+        endpoints["tls"] = (url, dict.fromkeys(["SSL_CERT_FILE", "AWS_CA_BUNDLE"], str(certificate_path)))
     return endpoints
 
 
