@@ -94,7 +94,6 @@ fn check_throughput(ratios: Vec<f64>) {
 }
 
 #[test]
-#[should_panic(expected = "the throughput of a seed is below 80%")]
 fn searches_of_400_ms_keep_their_throughput_and_delay_no_other_key() {
     check_throughput(run_seeds(0..6, |seed| {
         check_overload(seed, FILTERED_SEARCHES, Duration::from_millis(400))

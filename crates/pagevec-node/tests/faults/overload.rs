@@ -262,16 +262,27 @@ async fn slow_down_store(fleet: &Fleet) -> Vec<[Outcomes; 3]> {
     periods
 }
 
-async fn check_service_around_slow_store(fleet: &Fleet) {
-    for [before, during, after] in slow_down_store(fleet).await {
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn slow_down_store_with_seed(seed: u64) -> Vec<[Outcomes; 3]> {
+    slow_down_store(&Fleet::start_with_seed(4, Traffic::Uniform, seed).await).await
+}
+
+/// The p99 of one seed depends on how many publications its 8 s have, so the ratio is that of all seeds' queries.
+#[test]
+fn store_that_is_slow_at_any_load_causes_no_refusal() {
+    let periods_by_seed = run_seeds(0..8, slow_down_store_with_seed);
+    for [_, _, after] in periods_by_seed.iter().flatten() {
+        assert!(after.compute_percentile_ms(99) <= MAX_NORMAL_P99_MS, "{after}");
+    }
+    for period_index in 0..periods_by_seed[0].len() {
+        let [before, during, after] = [0, 1, 2].map(|phase_index| {
+            let phases = periods_by_seed.iter().map(|periods| &periods[period_index][phase_index]);
+            Outcomes(phases.flat_map(|phase| phase.0.clone()).collect())
+        });
+        println!("all seeds: {before}\n{after}");
         assert_eq!(during.count_failures(), 0, "{during}");
         assert_normal_service(&after, &before);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn store_that_is_slow_at_any_load_causes_no_refusal() {
-    check_service_around_slow_store(&Fleet::start(4, Traffic::Uniform).await).await;
 }
 
 /// A known issue on about a tenth of the seeds: a search that overlaps a publication is repeated.
@@ -279,13 +290,9 @@ async fn store_that_is_slow_at_any_load_causes_no_refusal() {
 #[should_panic(expected = "the p99 exceeds 1.5 times that before the fault")]
 fn latency_is_normal_after_a_slow_store_on_every_seed() {
     const THREAD_COUNT: u64 = 16;
-    #[tokio::main(flavor = "current_thread", start_paused = true)]
-    async fn run_seed(seed: u64) -> Vec<[Outcomes; 3]> {
-        slow_down_store(&Fleet::start_with_seed(4, Traffic::Uniform, seed).await).await
-    }
     for batch_index in 0..6 {
         let seeds = batch_index * THREAD_COUNT..(batch_index + 1) * THREAD_COUNT;
-        for [before, _, after] in run_seeds(seeds, run_seed).into_iter().flatten() {
+        for [before, _, after] in run_seeds(seeds, slow_down_store_with_seed).into_iter().flatten() {
             assert!(
                 after.compute_percentile_ms(99) <= compute_max_normal_p99_ms(&before),
                 "the p99 exceeds 1.5 times that before the fault: {before}\n{after}"
@@ -298,7 +305,10 @@ fn latency_is_normal_after_a_slow_store_on_every_seed() {
 async fn latency_is_normal_after_a_slow_store_without_publications() {
     let fleet = Fleet::start(4, Traffic::Uniform).await;
     fleet.freeze_version();
-    check_service_around_slow_store(&fleet).await;
+    for [before, during, after] in slow_down_store(&fleet).await {
+        assert_eq!(during.count_failures(), 0, "{during}");
+        assert_normal_service(&after, &before);
+    }
 }
 
 /// Slows the machines `slow_indexes` down until queries are refused.
