@@ -28,8 +28,16 @@ pub const RESTORES_FEATURE: &str = "restores";
 /// The writer feature of a namespace whose head has had a [`promotion_number`](crate::Head::promotion_number).
 pub const PROMOTIONS_FEATURE: &str = "promotions";
 
+/// The reader feature of a namespace whose schema has had a text index with an analyzer revision above 0.
+pub const ANALYZER_REVISIONS_FEATURE: &str = "analyzer_revisions";
+
+/// The writer feature of a namespace whose head has recorded a backup, discarded versions or a lost snapshot.
+pub const HISTORY_FEATURE: &str = "history";
+
 /// The names of the features that this build implements. A name is never reused for another meaning.
 const SUPPORTED_FEATURES: &[&str] = &[
+    ANALYZER_REVISIONS_FEATURE,
+    HISTORY_FEATURE,
     LOG_UPLOADS_FEATURE,
     OVERLAYS_FEATURE,
     PARTITION_KEY_FEATURE,

@@ -8,8 +8,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ArtifactId, Features, IdempotencyArchive, ImportReceipts, ImportRefusal, LogEntry, Pin, Purge,
-    RestoreProgress,
+    ArtifactId, Features, IdempotencyArchive, ImportReceipts, ImportRefusal, LogEntry, LostSnapshot, Pin,
+    Purge, RestoreProgress,
 };
 
 pub(crate) const HISTORY_LENGTH: usize = 64;
@@ -104,6 +104,19 @@ pub struct Head<S, I> {
     /// The versions that each recovery or restore has skipped. This head lacks their writes, which a backup can have.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub skipped_versions: Vec<Range<u64>>,
+    /// The versions whose writes a restore has undone, ascending. Their idempotency records remain.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub discarded_versions: Vec<Range<u64>>,
+    /// The snapshots that no client has released, but a recovery.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_snapshots: Vec<LostSnapshot>,
+    /// The id of each backup destination and its last generation that has read this history, least recent first. It
+    /// outlives deletions.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub backup_marks: Vec<(u64, u64)>,
+    /// The [`RestoreProgress::id`] of the restore that has created the namespace.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub finished_restore_id: Option<u64>,
 }
 
 /// Names a manifest and the search effort that the recall check chose for it.
@@ -276,6 +289,10 @@ impl<S, I> Default for Head<S, I> {
             restore: None,
             origin_time_ms: None,
             skipped_versions: Vec::new(),
+            discarded_versions: Vec::new(),
+            lost_snapshots: Vec::new(),
+            backup_marks: Vec::new(),
+            finished_restore_id: None,
         }
     }
 }

@@ -42,8 +42,8 @@ pub use creation_markers::{
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
 pub use features::{
-    Features, LOG_UPLOADS_FEATURE, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE, RECORD_MIRROR_FEATURE,
-    RESTORES_FEATURE, TEXT_INDEXES_FEATURE,
+    ANALYZER_REVISIONS_FEATURE, Features, HISTORY_FEATURE, LOG_UPLOADS_FEATURE, OVERLAYS_FEATURE,
+    PARTITION_KEY_FEATURE, RECORD_MIRROR_FEATURE, RESTORES_FEATURE, TEXT_INDEXES_FEATURE,
 };
 pub use garbage::{
     GarbageCollector, ListingStatistics, find_artifact_version, find_proposed_version, find_proven_version,
@@ -71,7 +71,7 @@ pub use manifest::{
 pub use manifest_edit::{EditError, EditInput, ManifestEdit, RunPositions, apply_edit, preview_edit};
 pub use mirror::{PartId, format_mirror_key, list_mirrored_parts, parse_mirror_key, register_mirror};
 pub use overlay::{Overlay, OverlayEdit, OverlayLayer, OverlayPageLocation, PatchedAttribute};
-pub use pins::{Pin, write_pinned_head};
+pub use pins::{LostSnapshot, Pin, write_pinned_head};
 pub use placement::{IndexSize, PlacementGoal, PlacementSummary, ShardAssignment};
 pub use purge::{ErasureProof, Purge};
 pub use receipts::{AppliedCounts, Receipt, Receipts, RequestStatus};

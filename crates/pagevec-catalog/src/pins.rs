@@ -24,6 +24,9 @@ pub struct Pin {
     /// For a snapshot that was restored from a backup, the version that it pinned at first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub original_version: Option<u64>,
+    /// For such a snapshot, a version such that it has no row that was deleted or overwritten up to it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub erased_version: Option<u64>,
     /// For the export of a copy, the name of its destination.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy_destination: Option<String>,
@@ -39,6 +42,15 @@ pub struct Pin {
     /// Whether `head_id` may never have been stored. Nobody can read such a pin, so it then retains nothing.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_lack_head: bool,
+}
+
+/// A snapshot that a recovery has released, because the bucket lacked one of its objects. A backup can have it whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostSnapshot {
+    /// See [`Pin::name`].
+    pub name: String,
+    /// [`Pin::original_version`], or else [`Pin::version`].
+    pub original_version: u64,
 }
 
 /// The content of the artifact [`Pin::head_id`].
@@ -62,6 +74,7 @@ impl Pin {
             name,
             created_at_ms,
             original_version: None,
+            erased_version: None,
             copy_destination: None,
             output_key: None,
             has_patch_parts: true,
