@@ -12,8 +12,10 @@ use crate::{AppliedCounts, ArtifactId, Receipt};
 pub struct WriteIdentity {
     /// Hash of the client's idempotency key.
     pub key_hash: Option<u64>,
-    /// Hash of the request's operation and body.
+    /// Hash of the request's operation and body. With `key_hash`, it also covers the name of the client's API key.
     pub fingerprint: u64,
+    /// The fingerprint without that name, as releases up to 0.3.0 and nodes without API keys record it.
+    pub unscoped_fingerprint: Option<u64>,
     /// Whether the client declares an earlier attempt, which may have been refused or committed.
     pub is_retry: bool,
     /// Wall-clock time at which this attempt reached a node.

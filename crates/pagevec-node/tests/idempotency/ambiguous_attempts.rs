@@ -301,7 +301,13 @@ async fn a_forwarded_copy_of_a_refused_first_attempt_is_never_executed() {
         sleep(Duration::from_secs(10)).await;
         let send_upsert = |is_retry| {
             let arrival_time_ms = environment.get_unix_time_ms();
-            let identity = WriteIdentity { key_hash: None, fingerprint: 1, is_retry, arrival_time_ms };
+            let identity = WriteIdentity {
+                key_hash: None,
+                fingerprint: 1,
+                unscoped_fingerprint: None,
+                is_retry,
+                arrival_time_ms,
+            };
             nodes[sender].write_with_identity(&SCOPE, create_upsert(7..8, 1.0), Some(identity))
         };
         send_upsert(true).await.unwrap();

@@ -89,6 +89,7 @@ impl Deployment {
         WriteIdentity {
             key_hash,
             fingerprint,
+            unscoped_fingerprint: None,
             is_retry,
             arrival_time_ms: self.environment.get_unix_time_ms(),
         }

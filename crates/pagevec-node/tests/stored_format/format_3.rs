@@ -27,7 +27,13 @@ async fn write_patch(node: &Arc<Node>, deployment: &Deployment) -> u64 {
         ..WriteRequest::default()
     };
     let arrival_time_ms = deployment.store.get_environment().get_unix_time_ms();
-    let identity = WriteIdentity { key_hash: Some(11), fingerprint: 12, is_retry: false, arrival_time_ms };
+    let identity = WriteIdentity {
+        key_hash: Some(11),
+        fingerprint: 12,
+        unscoped_fingerprint: None,
+        is_retry: false,
+        arrival_time_ms,
+    };
     node.write_with_identity(&SCOPE, request, Some(identity)).await.unwrap().version
 }
 

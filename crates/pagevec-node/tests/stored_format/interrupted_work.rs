@@ -38,6 +38,7 @@ fn create_identity(deployment: &Deployment, name: &str, key: &str, body: &str) -
     WriteIdentity {
         key_hash: Some(xxh3_64(key.as_bytes())),
         fingerprint: xxh3_64_with_seed(body.as_bytes(), route_hash),
+        unscoped_fingerprint: None,
         is_retry: false,
         arrival_time_ms: deployment.node_environments.lock()[0].get_unix_time_ms(),
     }
@@ -304,6 +305,7 @@ async fn a_keyless_retry_is_not_executed_after_a_recovery_from_a_copy_of_format_
     let identity = WriteIdentity {
         key_hash: None,
         fingerprint: 1,
+        unscoped_fingerprint: None,
         is_retry: true,
         arrival_time_ms: deployment.store.get_environment().get_unix_time_ms(),
     };

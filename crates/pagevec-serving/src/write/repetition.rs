@@ -43,7 +43,8 @@ fn create_ambiguous_attempt_error() -> Error {
 }
 
 fn repeat_keyed_result(identity: WriteIdentity, record: IdempotencyRecord) -> Result<Committed> {
-    if identity.fingerprint == record.fingerprint {
+    if identity.fingerprint == record.fingerprint || identity.unscoped_fingerprint == Some(record.fingerprint)
+    {
         // Of all keyed requests, only a release records its refusal.
         if record.was_skipped {
             let message = "a release with this Idempotency-Key has found no snapshot";
@@ -53,7 +54,7 @@ fn repeat_keyed_result(identity: WriteIdentity, record: IdempotencyRecord) -> Re
     }
     let message = format!(
         "the Idempotency-Key belongs to a different request, committed at version {}; use a new key for each \
-         write, and the same body for each of its attempts",
+         write, and the same body and API key name for each of its attempts",
         record.version
     );
     Err(Error::new(ErrorCode::InvalidInput, message))

@@ -1,5 +1,6 @@
 //! The request headers that relate the attempts of one write.
 
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::extract::{FromRequestParts, MatchedPath, Request};
@@ -11,6 +12,7 @@ use pagevec_node::WriteIdentity;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::principal::Principal;
 use super::{ApiError, ApiState};
 use crate::wire::parse_json;
 
@@ -20,12 +22,25 @@ const SDK_REQUEST_ID_PREFIX: &[u8] = b"tpreq_";
 
 /// Extracts the identity of a write, whose fingerprint covers only the method and the path so far.
 #[derive(Clone, Copy)]
-pub struct AttemptHeaders(WriteIdentity);
+pub struct AttemptHeaders {
+    identity: WriteIdentity,
+    /// Hash of the API key's name, for a request with an idempotency key. Another client that chooses the same
+    /// idempotency key must not get the first one's result as its own.
+    principal_hash: Option<u64>,
+}
 
 impl AttemptHeaders {
     /// Returns the identity of the request with the inflated `body`.
     pub fn identify_write(self, body: &[u8]) -> WriteIdentity {
-        WriteIdentity { fingerprint: xxh3_64_with_seed(body, self.0.fingerprint), ..self.0 }
+        let fingerprint = xxh3_64_with_seed(body, self.identity.fingerprint);
+        match self.principal_hash {
+            Some(hash) => WriteIdentity {
+                fingerprint: xxh3_64_with_seed(&hash.to_le_bytes(), fingerprint),
+                unscoped_fingerprint: Some(fingerprint),
+                ..self.identity
+            },
+            None => WriteIdentity { fingerprint, ..self.identity },
+        }
     }
 
     /// Parses the JSON body of `request`, and returns it with the identity. An absent body equals `{}`.
@@ -69,13 +84,22 @@ impl FromRequestParts<ApiState> for AttemptHeaders {
             ));
         }
         let retry_count = get_header("x-stainless-retry-count");
-        Ok(Self(WriteIdentity {
+        let identity = WriteIdentity {
             key_hash: key.map(xxh3_64),
             fingerprint: xxh3_64(format!("{} {}", parts.method, parts.uri.path()).as_bytes()),
+            unscoped_fingerprint: None,
             is_retry: retry_count.is_some_and(|count| count != b"0"),
             arrival_time_ms: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis()
                 as u64,
-        }))
+        };
+        let principal = parts
+            .extensions
+            .get::<Arc<Principal>>()
+            .filter(|_| key.is_some() && !state.keys.borrow().is_empty());
+        Ok(Self {
+            identity,
+            principal_hash: principal.map(|principal| xxh3_64(principal.get_name().as_bytes())),
+        })
     }
 }
 
@@ -90,7 +114,7 @@ pub async fn report_failed_retry(
     // The transport of the asynchronous Python SDK repeats a `DELETE` by itself, without the mark.
     let may_lack_mark = method == Method::DELETE
         && request.headers().get("x-stainless-async").is_some_and(|value| value != "false");
-    let is_retried_mutation = attempt.is_ok_and(|attempt| attempt.0.is_retry || may_lack_mark);
+    let is_retried_mutation = attempt.is_ok_and(|attempt| attempt.identity.is_retry || may_lack_mark);
     let response = next.run(request).await;
     match response.extensions().get::<ApiError>() {
         Some(error) if is_retried_mutation && error.is_specific_to_attempt() => {
