@@ -4,6 +4,7 @@
 //! *artifact*: a set of immutable objects that share an id. This crate does not interpret rows, so
 //! the schema, the import state and the run description are type parameters.
 
+mod backup_history;
 mod complete_version;
 mod creation_markers;
 mod delete_set;
@@ -35,6 +36,7 @@ mod tombstones;
 pub mod upgrade;
 mod upload_jobs;
 
+pub use backup_history::{BackupMark, MAX_BACKUP_MARK_COUNT, NamespaceHistory};
 pub use creation_markers::{
     StoredMarker, backfill_creation_markers, list_names_with_artifacts, raise_marker_version,
     read_creation_marker,

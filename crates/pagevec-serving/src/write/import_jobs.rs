@@ -209,6 +209,7 @@ pub(super) fn discard_import(head: &mut Head, now_ms: u64) {
         // The log and the index have no rows, and the leader's plans derive from them.
         head.jobs.retain(|job| !is_maintenance(job));
         (head.schema, head.is_provisional, head.index) = (None, false, None);
+        head.origin_time_ms = Some(head.get_origin_time_ms());
         head.log.clear();
         head.publications.clear();
         head.import_receipts = Default::default();
