@@ -11,7 +11,7 @@ use pagevec_indexer::{
     CopyOutcome, ExportDescription, ExportService, ImportService, ImportStatus, Indexer, NamespaceCopy,
     RecallSample,
 };
-use pagevec_serving::state::{ConflictPolicy, Head};
+use pagevec_serving::state::{ConflictPolicy, Head, ImportState, find_import};
 use pagevec_serving::{
     BatchOutcome, CountOutcome, ImportRequest, LookupOutcome, LookupRequest, MemoryPool, MemoryReservation,
     NamespaceDescription, NamespacePage, OpenSnapshot, QueryOutcome, QueryPermit, ReadBatch, ReadQuota,
@@ -319,6 +319,11 @@ impl Node {
         rows: RowBatch,
     ) -> Result<()> {
         self.indexer.import_service.put_import_part(scope.get_namespace(), job_id, part_index, rows).await
+    }
+
+    /// Returns the import `job_id` of `head`, if it still accepts parts.
+    pub fn find_uploading_import(head: &Head, job_id: u64) -> Option<&ImportState> {
+        find_import(head, job_id).ok().filter(|import| import.commit.is_none())
     }
 
     /// Returns the progress of an import, or the error that ended it.

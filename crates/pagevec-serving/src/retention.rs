@@ -107,7 +107,8 @@ pub struct RetentionService {
 }
 
 impl RetentionService {
-    pub(crate) async fn confirm_head(&self, name: &str) -> Result<Arc<Head>> {
+    /// Returns the current head of the namespace `name`.
+    pub async fn confirm_head(&self, name: &str) -> Result<Arc<Head>> {
         self.head_reader.confirm_head(&self.namespaces.open(name)?).await
     }
 

@@ -32,6 +32,8 @@ pub struct RecallSample {
     pub exact_hits: Vec<Hit>,
     /// Share of `exact_hits` that `approximate_hits` matches.
     pub recall: f64,
+    /// The version that both searches have read.
+    pub version: u64,
 }
 
 /// Measures the recall of published versions, one request at a time.
@@ -81,7 +83,13 @@ impl RecallService {
                 rows.map(|(id, distance)| Hit { id, distance, vector: None, attributes: None }).collect();
             let exact_distances = Vec::from_iter(exact_hits.iter().map(|hit| hit.distance));
             let recall = compute_strict_recall(&output, &exact_distances, snapshot.index.view.get_metric());
-            RecallSample { vector: query.vector, approximate_hits: output.hits, exact_hits, recall }
+            RecallSample {
+                vector: query.vector,
+                approximate_hits: output.hits,
+                exact_hits,
+                recall,
+                version: snapshot.head.version,
+            }
         };
         Ok(queries.into_iter().zip(answers).map(create_sample).collect())
     }

@@ -10,6 +10,7 @@ use std::ops::Range;
 use anyhow::{Context, bail, ensure};
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FileMetaData, FooterTail, KeyValue};
+use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::input::InputFile;
@@ -19,7 +20,9 @@ use super::protocol::PARQUET_SCHEMA_KEY;
 pub const CREATED_BY: &str = concat!("pagevec version ", env!("CARGO_PKG_VERSION"));
 pub const INDEX_VERSION_KEY: &str = "pagevec.index_version";
 pub const EXPORT_ID_KEY: &str = "pagevec.export_id";
-pub const SNAPSHOT_KEY: &str = "pagevec.snapshot";
+pub const SNAPSHOT_DIGEST_KEY: &str = "pagevec.snapshot_digest";
+/// Releases up to 0.3.0 recorded the name itself.
+const SNAPSHOT_NAME_KEY: &str = "pagevec.snapshot";
 pub const SINCE_VERSION_KEY: &str = "pagevec.since_version";
 const FILE_NAME_KEY: &str = "pagevec.file_name";
 const CHECKSUM_KEY: &str = "pagevec.checksum";
@@ -122,13 +125,20 @@ pub fn find_metadata<'a>(metadata: &'a FileMetaData, key: &str) -> Option<&'a st
     metadata.key_value_metadata()?.iter().find(|entry| entry.key == key)?.value.as_deref()
 }
 
+/// Lets a resumed export recognize its snapshot. The name can describe a legal hold, which the recipient of the files
+/// must not learn.
+pub fn compute_snapshot_digest(export_id: u64, snapshot_name: &str) -> String {
+    let digest = Sha256::digest(format!("{export_id} {snapshot_name}"));
+    digest.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
 /// The manifest of one file.
 pub struct FileManifest {
     /// `None` if the export is a single file.
     pub file_name: Option<ExportFileName>,
     pub row_count: i64,
-    /// The exported snapshot, if there is one and the file records it.
-    pub snapshot_name: Option<String>,
+    /// [`compute_snapshot_digest`] of the exported snapshot, if there is one and the file records it.
+    pub snapshot_digest: Option<String>,
     /// The job that has written the file, if the file records it.
     pub export_id: Option<u64>,
     /// XXH3-128 in hexadecimal, of every byte of the file except these digits.
@@ -147,11 +157,16 @@ impl FileManifest {
     /// Returns `None` for a file of release 0.1.0 or of another program.
     pub fn from_metadata(metadata: &FileMetaData) -> Option<Self> {
         metadata.created_by().filter(|writer| writer.starts_with("pagevec "))?;
+        let export_id = find_metadata(metadata, EXPORT_ID_KEY).and_then(|digits| digits.parse().ok());
+        let digest_name =
+            || Some(compute_snapshot_digest(export_id?, find_metadata(metadata, SNAPSHOT_NAME_KEY)?));
         Some(Self {
             file_name: find_metadata(metadata, FILE_NAME_KEY).and_then(ExportFileName::parse_path),
             row_count: metadata.num_rows(),
-            snapshot_name: find_metadata(metadata, SNAPSHOT_KEY).map(str::to_owned),
-            export_id: find_metadata(metadata, EXPORT_ID_KEY).and_then(|digits| digits.parse().ok()),
+            snapshot_digest: find_metadata(metadata, SNAPSHOT_DIGEST_KEY)
+                .map(str::to_owned)
+                .or_else(digest_name),
+            export_id,
             checksum: find_metadata(metadata, CHECKSUM_KEY)?.to_owned(),
         })
     }

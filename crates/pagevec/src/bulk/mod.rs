@@ -7,6 +7,7 @@ mod bucket;
 mod export;
 mod formats;
 mod import;
+mod import_authorization;
 mod input;
 mod manifest;
 mod node_pool;

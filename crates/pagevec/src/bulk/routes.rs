@@ -7,18 +7,21 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
 use axum::response::Response;
 use bytes::Bytes;
-use pagevec_index::{PartId, RowBatch};
+use pagevec_index::{PartId, RowBatch, VersionSide};
 use pagevec_node::{
     BaseSnapshot, Control, ExportDescription, ImportRequest, ImportStatus, MatchingReceipts,
-    MemoryReservation, RowSelection, SelectionDescription,
+    MemoryReservation, RowSelection, Scope, SelectionDescription,
 };
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
 
 use super::formats::Matrix;
+use super::import_authorization::{authorize_commit, authorize_declaration};
 use super::input::InputFile;
 use super::protocol::*;
-use crate::http::{ApiError, ApiState, AttemptHeaders, AuditDetails, AuditSubject, Authorized, Code, Route};
+use crate::http::{
+    ApiError, ApiState, AttemptHeaders, AuditDetails, AuditSubject, Authorization, Authorized, Code, Route,
+};
 use crate::wire::{ExactJson, UpsertRows, parse_filter, parse_json};
 
 #[rustfmt::skip]
@@ -71,6 +74,7 @@ async fn begin_import(
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
+    let authorization = Authorization::from_request(&request)?;
     let (
         BeginImportRequest { distance_metric, schema, resume_key, part_layout, joined_import_ids },
         identity,
@@ -82,6 +86,7 @@ async fn begin_import(
         part_layout,
         joined_import_ids,
     };
+    authorize_declaration(&state, &scope, &authorization, &request.declaration.attributes).await?;
     let import_id =
         state.node.get_import_service().begin_import(scope.get_namespace(), request, identity).await?;
     let details = AuditDetails { job_id: Some(import_id), ..AuditDetails::default() };
@@ -120,10 +125,12 @@ async fn extend_import_schema(
     path: JobPath,
     request: Request,
 ) -> Result<Json<JsonValue>, ApiError> {
+    let authorization = Authorization::from_request(&request)?;
     let (ExtendSchemaRequest { distance_metric, schema }, identity) =
         attempt.parse_request(&state, request).await?;
     let (job_id, schema) =
         (parse_job_path(path)?.job_id, WireSchema { distance_metric, schema }.parse_schema()?);
+    authorize_declaration(&state, &scope, &authorization, &schema.attributes).await?;
     state
         .node
         .get_import_service()
@@ -220,8 +227,10 @@ async fn commit_import(
     path: JobPath,
     request: Request,
 ) -> Result<Json<JsonValue>, ApiError> {
+    let authorization = Authorization::from_request(&request)?;
     let (request, identity) = attempt.parse_request(&state, request).await?;
     let job_id = parse_job_path(path)?.job_id;
+    authorize_commit(&state, &scope, &authorization, job_id).await?;
     state.node.get_import_service().commit_import(scope.get_namespace(), job_id, request, identity).await?;
     Ok(Json(json!({"status": "OK"})))
 }
@@ -300,12 +309,9 @@ async fn begin_export(
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let audit_subject = AuditSubject::from_request(&request);
-    let (BeginExportRequest { snapshot, output_key, shares_output, omit_description }, identity) =
-        attempt.parse_request(&state, request).await?;
-    if let Some(snapshot_name) = &snapshot {
-        audit_subject.snapshot.get_or_init(|| snapshot_name.clone());
-    }
+    let (BeginExportRequest { snapshot, output_key, shares_output, omit_description }, identity) = attempt
+        .parse_snapshot_request(&state, request, |body: &BeginExportRequest| body.snapshot.clone())
+        .await?;
     let (service, output_key) = (state.node.get_export_service(), output_key.map(hash_key));
     let control =
         Control::BeginExport { snapshot_name: snapshot, copy_destination: None, output_key, shares_output };
@@ -357,6 +363,11 @@ impl AsRef<[u8]> for ReservedBytes {
     }
 }
 
+/// Returns the version of an export whose part this node has just read, unless the export has ended since.
+fn find_export_version(state: &ApiState, scope: &Scope, job_id: u64) -> Option<u64> {
+    Some(state.node.get_cached_head(scope).ok()?.find_job(job_id)?.get_pin()?.version)
+}
+
 async fn get_export_part(
     State(state): State<ApiState>,
     Authorized(scope): Authorized,
@@ -364,7 +375,10 @@ async fn get_export_part(
 ) -> Result<Response, ApiError> {
     let JobParameters { job_id, part_index } = parse_job_path(path)?;
     let (rows, mut reservation) = state.node.get_reserved_export_part(&scope, job_id, part_index).await?;
-    let details = AuditDetails::from_row_count(rows.len());
+    let details = AuditDetails {
+        version: find_export_version(&state, &scope, job_id),
+        ..AuditDetails::from_row_count(rows.len())
+    };
     let bytes = state.codec_pool.run_function(move || Ok(rows.encode())).await?;
     let body = ReservedBytes { _reservation: reservation.split_off(bytes.len()), bytes };
     Ok(details.attach_to(Bytes::from_owner(body)))
@@ -423,9 +437,14 @@ async fn get_selection_part(
         }
         Ok((selection.parse_selection(since_version)?, side, output, row_indexes))
     };
-    let parse_body = AuditSubject::from_request(&request).wrap_parser(parse_body);
+    let audit_subject = AuditSubject::from_request(&request);
+    let parse_body = audit_subject.wrap_parser(parse_body);
     let ((selection, side, output, row_indexes), _body_reservation) =
         state.read_body(request).await?.parse(parse_body).await?;
+    let base = selection.base.as_ref().filter(|_| side == VersionSide::Base);
+    if let Some(base) = base {
+        audit_subject.snapshot.get_or_init(|| base.name.clone());
+    }
     let part = PartId { side, index: part_index };
     let (mut rows, mut reservation) = state
         .node
@@ -441,7 +460,10 @@ async fn get_selection_part(
             "row_indexes must be ascending and below the part's row count, {row_count}"
         )));
     }
-    let details = AuditDetails::from_row_count(row_indexes.as_ref().map_or(row_count, Vec::len));
+    let details = AuditDetails {
+        version: base.map_or_else(|| find_export_version(&state, &scope, job_id), |base| base.version),
+        ..AuditDetails::from_row_count(row_indexes.as_ref().map_or(row_count, Vec::len))
+    };
     let encode_rows = move || {
         if let Some(indexes) = row_indexes {
             rows.retain_rows(|index| indexes.binary_search(&(index as u32)).is_ok());

@@ -1,13 +1,16 @@
 //! The API keys and the TLS certificate of a node, and their reload on SIGHUP.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use crate::http::{ApiKeys, load_tls_acceptor};
+
+const RELOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Credentials")]
@@ -36,23 +39,22 @@ impl CredentialArguments {
     /// Loads the credentials, and again after each SIGHUP.
     pub fn watch_credentials(&self) -> anyhow::Result<Credentials> {
         // Installed first, so that no change of a file falls between the load and the handler.
-        let mut hangup = signal(SignalKind::hangup())?;
+        let [key_hangup, tls_hangup] = [signal(SignalKind::hangup())?, signal(SignalKind::hangup())?];
         let (key_sender, keys) = watch::channel(self.load_api_keys()?);
         let (tls_sender, tls) = watch::channel(self.load_tls_acceptor()?);
-        let arguments = self.clone();
-        tokio::spawn(async move {
-            while hangup.recv().await.is_some() {
-                // Independently, so that an invalid certificate does not delay the revocation of a key.
-                tokio::task::block_in_place(|| {
-                    if arguments.api_keys_file.is_some() {
-                        apply_reload("api_keys", &key_sender, arguments.load_api_keys());
-                    }
-                    if arguments.tls_certificate.is_some() {
-                        apply_reload("tls_certificate", &tls_sender, arguments.load_tls_acceptor());
-                    }
-                });
-            }
-        });
+        // Independently, so that an invalid certificate does not delay the revocation of a key.
+        if self.api_keys_file.is_some() {
+            let arguments = self.clone();
+            tokio::spawn(reload_credential("api_keys", key_hangup, key_sender, move || {
+                arguments.load_api_keys()
+            }));
+        }
+        if self.tls_certificate.is_some() {
+            let arguments = self.clone();
+            tokio::spawn(reload_credential("tls_certificate", tls_hangup, tls_sender, move || {
+                arguments.load_tls_acceptor()
+            }));
+        }
         Ok(Credentials { keys, tls })
     }
 
@@ -75,19 +77,36 @@ impl CredentialArguments {
     }
 }
 
-fn apply_reload<T>(credential: &'static str, sender: &watch::Sender<T>, result: anyhow::Result<T>) {
-    match result {
-        Ok(value) => {
-            sender.send_replace(value);
-            tracing::info!(credential, "reloaded");
-        }
-        Err(error) => {
-            metrics::counter!("pagevec_credential_reload_failures_total").increment(1);
-            tracing::error!(
-                credential,
-                error = format!("{error:#}"),
-                "cannot reload; keeping the previous value"
-            );
+/// Loads a credential after each SIGHUP. After an I/O error, such as a lack of file descriptors, it repeats that until
+/// the files can be read.
+async fn reload_credential<T>(
+    credential: &'static str,
+    mut hangup: Signal,
+    sender: watch::Sender<T>,
+    load_value: impl Fn() -> anyhow::Result<T>,
+) {
+    let mut is_retry_pending = false;
+    loop {
+        let is_retry = tokio::select! {
+            _ = hangup.recv() => false,
+            () = tokio::time::sleep(RELOAD_RETRY_DELAY), if is_retry_pending => true,
+        };
+        let result = tokio::task::block_in_place(&load_value);
+        is_retry_pending = result.as_ref().is_err_and(|error| error.is::<std::io::Error>());
+        match result {
+            Ok(value) => {
+                sender.send_replace(value);
+                tracing::info!(credential, "reloaded");
+            }
+            Err(_) if is_retry && is_retry_pending => {}
+            Err(error) => {
+                metrics::counter!("pagevec_credential_reload_failures_total").increment(1);
+                tracing::error!(
+                    credential,
+                    error = format!("{error:#}"),
+                    "cannot reload; keeping the previous value"
+                );
+            }
         }
     }
 }

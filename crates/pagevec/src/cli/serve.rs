@@ -70,7 +70,7 @@ pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
         node: node.clone(),
         bucket_id: node.compute_bucket_id(&format!("{:?}", (&store_config.endpoint, &store_config.url))),
         keys,
-        audit_log,
+        audit_log: audit_log.clone(),
         requires_idempotency_key: requests.require_idempotency_key,
         query_body_reader: body_reader.with_separate_permits(),
         body_reader,
@@ -93,6 +93,11 @@ pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
     let router = http::create_router(Arc::new(api));
     http::serve_connections(listener, tls, router, leave, requests.write_timeout.into()).await;
     node.stop();
+    if let Some(log) = audit_log
+        && log.flush_records().await.is_err()
+    {
+        tracing::error!("exiting with unwritten audit records");
+    }
     tracing::info!("stopped");
     Ok(())
 }

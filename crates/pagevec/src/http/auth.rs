@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, ORIGIN};
+use axum::http::{HeaderMap, HeaderValue};
 use pagevec_index::Filter;
 use pagevec_node::Scope;
 use serde::{Deserialize, Deserializer};
@@ -13,12 +13,15 @@ use subtle::ConstantTimeEq;
 
 use super::actions::{Access, Action, Grant};
 use super::principal::Principal;
+use super::row_filter::RowFilter;
 use super::{ApiError, Code};
 use crate::wire::ExactJson;
 
 const MIN_KEY_LENGTH: usize = 16;
 
 /// One element of the keys file.
+///
+/// A `null` in a restriction is kept and refused: a template with a missing variable must not widen a key.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct KeyEntry {
@@ -26,15 +29,18 @@ struct KeyEntry {
     key: String,
     access: Option<Access>,
     actions: Option<Vec<String>>,
-    namespace_prefixes: Option<Vec<String>>,
-    expires_at: Option<String>,
-    /// A `null` is kept and refused: a template with a missing variable must not give access to all rows.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    namespace_prefixes: Option<Option<Vec<String>>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    expires_at: Option<Option<String>>,
     #[serde(default, deserialize_with = "deserialize_present")]
     filters: Option<ExactJson>,
 }
 
-fn deserialize_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<ExactJson>, D::Error> {
-    ExactJson::deserialize(deserializer).map(Some)
+fn deserialize_present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
 }
 
 /// No error quotes a value other than the name, because it could be a misplaced key.
@@ -56,7 +62,7 @@ impl KeyEntry {
         }
     }
 
-    fn parse_filter(&self, grant: &Grant) -> anyhow::Result<Option<Arc<Filter>>> {
+    fn parse_filter(&self, grant: &Grant) -> anyhow::Result<Option<RowFilter>> {
         let Some(ExactJson(json)) = &self.filters else { return Ok(None) };
         let is_read_only = match grant {
             Grant::Access(access) => *access == Access::ReadOnly,
@@ -75,20 +81,29 @@ impl KeyEntry {
             filter.check_has_condition().is_ok(),
             "filters has no condition, or an empty list that admits every row"
         );
-        Ok(Some(filter.into()))
+        Ok(Some(RowFilter::new(filter)))
     }
 
     fn parse_key(self) -> anyhow::Result<ApiKey> {
-        let expiry_time = self.expires_at.as_deref().map(humantime::parse_rfc3339).transpose();
-        let expiry_time =
-            expiry_time.context("expires_at must be a UTC time such as 2030-01-31T00:00:00Z")?;
+        let parse_time =
+            |text: &Option<String>| humantime::parse_rfc3339(text.as_deref().unwrap_or_default());
+        let expiry_time = self.expires_at.as_ref().map(parse_time).transpose();
+        let expiry_time = expiry_time
+            .context("expires_at must be a UTC time such as 2030-01-31T00:00:00Z, or be omitted")?;
+        let namespace_prefixes = match &self.namespace_prefixes {
+            None => vec![String::new()],
+            Some(Some(prefixes)) if !prefixes.iter().any(String::is_empty) => prefixes.clone(),
+            Some(_) => bail!(
+                "namespace_prefixes must be a list of non-empty prefixes; omit it to cover all namespaces"
+            ),
+        };
         let grant = self.parse_grant()?;
         let principal = Principal {
             row_filter: self.parse_filter(&grant)?,
             grant,
             expiry_time,
             name: self.name,
-            namespace_prefixes: self.namespace_prefixes.unwrap_or_else(|| vec![String::new()]),
+            namespace_prefixes,
         };
         ApiKey::new(&self.key, principal)
     }
@@ -156,16 +171,24 @@ impl ApiKeys {
     }
 
     pub(super) fn authenticate_request(&self, headers: &HeaderMap) -> Result<Arc<Principal>, ApiError> {
+        // Without this check, any web page open on the machine could send writes to a loopback port.
+        if self.is_empty() && headers.contains_key(ORIGIN) {
+            let message = "a node without API keys refuses requests that have an Origin header";
+            return Err(ApiError::new(Code::Forbidden, message));
+        }
+        let principal = self.authenticate_key(headers.get(AUTHORIZATION))?;
+        if !self.is_empty() {
+            tracing::Span::current().record("key", principal.get_name());
+        }
+        Ok(principal)
+    }
+
+    /// Returns the client that has sent the `Authorization` header.
+    pub(super) fn authenticate_key(&self, header: Option<&HeaderValue>) -> Result<Arc<Principal>, ApiError> {
         if self.is_empty() {
-            // Without this check, any web page open on the machine could send writes to a loopback port.
-            if headers.contains_key(ORIGIN) {
-                let message = "a node without API keys refuses requests that have an Origin header";
-                return Err(ApiError::new(Code::Forbidden, message));
-            }
             return Ok(Arc::new(Principal::new_unrestricted(Scope::ANONYMOUS_PRINCIPAL_NAME)));
         }
-        let (_, bearer_key) = headers
-            .get(AUTHORIZATION)
+        let (_, bearer_key) = header
             .and_then(|value| value.to_str().ok()?.split_once(' '))
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
             .ok_or_else(|| {
@@ -181,9 +204,7 @@ impl ApiKeys {
         // An earlier attempt can have preceded a reload.
         let create_error =
             || ApiError::new(Code::Unauthorized, "the API key is not valid").restrict_to_attempt();
-        let principal = &matched.ok_or_else(create_error)?.principal;
-        tracing::Span::current().record("key", principal.get_name());
-        Ok(principal.clone())
+        Ok(matched.ok_or_else(create_error)?.principal.clone())
     }
 }
 
@@ -220,6 +241,9 @@ mod tests {
             (r#""actions": ["query"], "expires_at": "2030-01-31T00:00:00+02:00""#, "must be a UTC time"),
             (r#""access": "read-write", "filters": ["id", "Eq", 1]"#, "needs the access read-only"),
             (r#""actions": ["query", "patch"], "filters": ["id", "Eq", 1]"#, "only the actions query"),
+            (r#""actions": ["query"], "expires_at": null"#, "expires_at must be a UTC time"),
+            (r#""actions": ["query"], "namespace_prefixes": null"#, "list of non-empty prefixes"),
+            (r#""actions": ["query"], "namespace_prefixes": ["a-", ""]"#, "list of non-empty prefixes"),
             (r#""actions": ["query"], "filters": null"#, "filters must have the syntax"),
             (r#""actions": ["query"], "filters": "secret""#, "filters must have the syntax"),
             (r#""actions": ["query"], "filters": ["And", []]"#, "filters has no condition"),

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::read_buffers::MAX_UNCOUNTED_BODY_BYTES;
 use super::receive_limit::{ReceiveLimit, STALL_TIMEOUT};
-use super::{ApiError, Code, CodecPool};
+use super::{ApiError, Authorization, Code, CodecPool};
 use crate::wire::estimate_parsed_bytes;
 
 /// Bodies up to this size are parsed on the I/O thread and wait for no memory, so that
@@ -69,6 +69,7 @@ impl BodyReader {
     /// Receives and inflates the body of `request`.
     pub async fn read_body(&self, request: Request) -> Result<RequestBody, ApiError> {
         let is_gzip = is_gzip_encoded(request.headers())?;
+        let authorization = Authorization::from_request(&request).ok();
         let body = request.into_body();
         let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
         let max_body_bytes = self.max_body_bytes;
@@ -96,7 +97,7 @@ impl BodyReader {
                 }
             };
         }
-        Ok(RequestBody { bytes: buffer.into(), reservation, pool: self.pool.clone() })
+        Ok(RequestBody { bytes: buffer.into(), reservation, pool: self.pool.clone(), authorization })
     }
 
     /// Reserves `declared_bytes` only once more than `SMALL_BODY_BYTES` have arrived. Until then, a permit
@@ -222,23 +223,32 @@ pub struct RequestBody {
     bytes: Bytes,
     reservation: MemoryReservation,
     pool: CodecPool,
+    authorization: Option<Arc<Authorization>>,
 }
 
 impl RequestBody {
     /// Applies `parser`, off the I/O threads if the body is large, and frees the bytes. Resize the returned
     /// reservation to the copies of the parsed value, and keep it as long as they exist.
+    ///
+    /// The operation begins with the return: its key is still valid, and the start of a change is recorded.
     pub async fn parse<T: Send + 'static>(
         self,
         parser: impl FnOnce(&[u8]) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<(T, MemoryReservation), ApiError> {
-        let Self { bytes, reservation, pool } = self;
-        if bytes.len() <= SMALL_BODY_BYTES {
-            return Ok((parser(&bytes)?, reservation));
+        let Self { bytes, reservation, pool, authorization } = self;
+        let parsed = if bytes.len() <= SMALL_BODY_BYTES {
+            (parser(&bytes)?, reservation)
+        } else {
+            let estimate_bytes =
+                move || Ok((bytes.len() + estimate_parsed_bytes(&bytes), bytes, reservation));
+            let (byte_count, bytes, mut reservation) = pool.run_function(estimate_bytes).await?;
+            reservation.wait_for_growth(byte_count).await?;
+            pool.run_function(move || Ok((parser(&bytes)?, reservation))).await?
+        };
+        if let Some(authorization) = authorization {
+            authorization.begin_operation().await?;
         }
-        let estimate_bytes = move || Ok((bytes.len() + estimate_parsed_bytes(&bytes), bytes, reservation));
-        let (byte_count, bytes, mut reservation) = pool.run_function(estimate_bytes).await?;
-        reservation.wait_for_growth(byte_count).await?;
-        pool.run_function(move || Ok((parser(&bytes)?, reservation))).await
+        Ok(parsed)
     }
 }
 

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::principal::Principal;
-use super::{ApiError, ApiState};
+use super::{ApiError, ApiState, AuditSubject};
 use crate::wire::parse_json;
 
 const MAX_KEY_BYTES: usize = 255;
@@ -49,8 +49,23 @@ impl AttemptHeaders {
         state: &ApiState,
         request: Request,
     ) -> Result<(T, Option<WriteIdentity>), ApiError> {
+        self.parse_snapshot_request(state, request, |_| None).await
+    }
+
+    /// Like [`Self::parse_request`], for a body that can name a snapshot, which its audit records then name too.
+    pub async fn parse_snapshot_request<T: DeserializeOwned + Send + 'static>(
+        self,
+        state: &ApiState,
+        request: Request,
+        get_snapshot_name: fn(&T) -> Option<String>,
+    ) -> Result<(T, Option<WriteIdentity>), ApiError> {
+        let audit_subject = AuditSubject::from_request(&request);
         let parse_body = move |bytes: &[u8]| {
-            Ok((parse_json(if bytes.is_empty() { b"{}" } else { bytes })?, Some(self.identify_write(bytes))))
+            let body = parse_json(if bytes.is_empty() { b"{}" } else { bytes })?;
+            if let Some(name) = get_snapshot_name(&body) {
+                audit_subject.snapshot.get_or_init(|| name);
+            }
+            Ok((body, Some(self.identify_write(bytes))))
         };
         Ok(state.read_body(request).await?.parse(parse_body).await?.0)
     }

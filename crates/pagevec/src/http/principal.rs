@@ -1,12 +1,11 @@
 //! The permissions of an authenticated client.
 
-use std::sync::Arc;
 use std::time::SystemTime;
 
-use pagevec_index::Filter;
 use pagevec_node::Scope;
 
 use super::actions::{Access, Action, Grant};
+use super::row_filter::RowFilter;
 use super::{ApiError, Code};
 
 /// The identity and permissions of an authenticated client.
@@ -15,8 +14,7 @@ pub struct Principal {
     pub(super) name: String,
     pub(super) grant: Grant,
     pub(super) namespace_prefixes: Vec<String>,
-    /// The rows that the key may read, in each of its namespaces.
-    pub(super) row_filter: Option<Arc<Filter>>,
+    pub(super) row_filter: Option<RowFilter>,
     pub(super) expiry_time: Option<SystemTime>,
 }
 
@@ -57,7 +55,7 @@ impl Principal {
         ApiError::new(code, format!("key {:?} {cause}", self.name)).restrict_to_attempt()
     }
 
-    fn create_denial(&self, cause: &str) -> ApiError {
+    pub(super) fn create_denial(&self, cause: &str) -> ApiError {
         self.create_error(Code::Forbidden, cause)
     }
 
@@ -101,7 +99,8 @@ impl Principal {
             return Err(self.create_denial(&format!("does not cover namespace {namespace:?}")));
         }
         self.require_any_action(actions)?;
-        Ok(Scope::new(&self.name, namespace).with_row_filter(self.row_filter.clone()))
+        Ok(Scope::new(&self.name, namespace)
+            .with_row_filter(self.row_filter.as_ref().map(|filter| filter.parsed.filter.clone())))
     }
 }
 

@@ -19,9 +19,11 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use pagevec_storage::WakeFilter;
+use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
@@ -30,7 +32,7 @@ use tokio_rustls::rustls::{ServerConfig, crypto};
 use super::read_buffers::{BufferAccount, BufferLimits};
 
 const LISTEN_BACKLOG: u32 = 4096;
-const MAX_CONNECTION_COUNT: usize = 32_768;
+const MAX_CONNECTION_COUNT: u64 = 32_768;
 const MAX_BUFFER_BYTES: usize = 256 << 10;
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -48,11 +50,14 @@ pub fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
 
 /// Loads a PEM certificate chain and its private key.
 pub fn load_tls_acceptor(certificate_path: &Path, key_path: &Path) -> anyhow::Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(certificate_path)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read the TLS certificate {}", certificate_path.display()))?;
-    let key = PrivateKeyDer::from_pem_file(key_path)
-        .with_context(|| format!("cannot read the TLS key {}", key_path.display()))?;
+    let describe_certificate = || format!("cannot read the TLS certificate {}", certificate_path.display());
+    let describe_key = || format!("cannot read the TLS key {}", key_path.display());
+    let chain =
+        CertificateDer::pem_slice_iter(&std::fs::read(certificate_path).with_context(describe_certificate)?)
+            .collect::<Result<_, _>>()
+            .with_context(describe_certificate)?;
+    let key = PrivateKeyDer::from_pem_slice(&std::fs::read(key_path).with_context(describe_key)?)
+        .with_context(describe_key)?;
     let config = ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
@@ -63,7 +68,8 @@ pub fn load_tls_acceptor(certificate_path: &Path, key_path: &Path) -> anyhow::Re
     Ok(TlsAcceptor::from(Arc::new(config)))
 }
 
-/// Serves `router` until `stop` completes, then waits up to `drain_timeout` for the requests in progress.
+/// Serves `router` until `stop` completes, then waits up to `drain_timeout` for the requests in progress. It
+/// cancels the others before it returns, which queues their audit records.
 pub async fn serve_connections(
     listener: TcpListener,
     tls: watch::Receiver<Option<TlsAcceptor>>,
@@ -72,7 +78,8 @@ pub async fn serve_connections(
     drain_timeout: Duration,
 ) {
     let connections = GracefulShutdown::new();
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    let permits = Arc::new(Semaphore::new(compute_connection_limit()));
+    let mut tasks = JoinSet::new();
     let buffer_limits = BufferLimits::default();
     let accept = async {
         while let Ok(permit) = permits.clone().acquire_owned().await {
@@ -90,7 +97,8 @@ pub async fn serve_connections(
             let router = router.clone();
             let watcher = connections.watcher();
             let buffer = BufferAccount::new(buffer_limits.clone());
-            tokio::spawn(async move {
+            while tasks.try_join_next().is_some() {}
+            tasks.spawn(async move {
                 let _permit = permit;
                 let Some(tls) = tls else {
                     return serve_connection(stream, address, router, watcher, buffer).await;
@@ -113,6 +121,13 @@ pub async fn serve_connections(
     if timeout(drain_timeout, connections.shutdown()).await.is_err() {
         tracing::warn!(?drain_timeout, "closing connections with requests still in progress");
     }
+    tasks.shutdown().await;
+}
+
+/// Leaves half of the file descriptors to the store, other nodes, the audit log and the reload of credentials.
+fn compute_connection_limit() -> usize {
+    let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (descriptor_count / 2).min(MAX_CONNECTION_COUNT) as usize
 }
 
 fn configure_stream(stream: TcpStream) -> std::io::Result<TcpStream> {

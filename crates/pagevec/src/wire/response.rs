@@ -146,7 +146,8 @@ pub enum QueryResult {
 pub enum ResultSummary<'a> {
     Ids(#[serde(serialize_with = "serialize_ids")] &'a WireRows),
     Aggregations(&'a BTreeMap<String, u64>),
-    AggregationGroups(&'a WireGroups),
+    /// The values of groups are attributes of rows.
+    GroupCount(usize),
     Results(Vec<ResultSummary<'a>>),
 }
 
@@ -208,7 +209,7 @@ impl QueryResult {
         match self {
             Self::Rows { rows, .. } => rows.summarize_rows(),
             Self::Aggregations(counts) => ResultSummary::Aggregations(counts),
-            Self::AggregationGroups(groups) => ResultSummary::AggregationGroups(groups),
+            Self::AggregationGroups(groups) => ResultSummary::GroupCount(groups.groups.len()),
             Self::Results(results) => {
                 ResultSummary::Results(results.iter().map(Self::summarize_result).collect())
             }

@@ -82,7 +82,7 @@ pub fn parse_write(bytes: &[u8]) -> Result<ParsedWrite, ApiError> {
         (body.deletes.is_some() || body.delete_by_filter.is_some()).then_some(Action::Delete),
         body.schema.is_some().then_some(Action::Schema),
     ];
-    let required_actions = Vec::from_iter(used_actions.into_iter().flatten());
+    let mut required_actions = Vec::from_iter(used_actions.into_iter().flatten());
     if required_actions.is_empty() {
         return Err(ApiError::invalid(
             "a write needs upsert_rows, upsert_columns, patch_rows, patch_columns, patch_by_filter, deletes, \
@@ -116,6 +116,16 @@ pub fn parse_write(bytes: &[u8]) -> Result<ParsedWrite, ApiError> {
     // Deletes and patches cannot create a namespace. If it is missing, 404 says so better than a schema error.
     let can_create_namespace =
         !upserts.is_empty() || declaration.schema.dimension.is_some() || declaration.schema.id_type.is_some();
+    // The counts of the response tell whether rows have the tested values.
+    let mut filters = delete_filter.iter().chain(filter_patch.iter().map(|patch| &patch.filter));
+    if filters.any(|filter| !filter.list_attribute_names().is_empty())
+        || [&conditions.upsert, &conditions.patch, &conditions.delete]
+            .into_iter()
+            .flatten()
+            .any(reads_attribute)
+    {
+        required_actions.push(Action::Query);
+    }
     Ok(ParsedWrite {
         request: WriteRequest {
             upserts,
@@ -137,6 +147,15 @@ pub fn parse_write(bytes: &[u8]) -> Result<ParsedWrite, ApiError> {
             || allows_partial_delete
             || body.disable_backpressure == Some(true),
     })
+}
+
+fn reads_attribute(condition: &Condition) -> bool {
+    match condition {
+        Condition::And(children) | Condition::Or(children) => children.iter().any(reads_attribute),
+        Condition::Not(child) => reads_attribute(child),
+        Condition::Filter(filter) => !filter.list_attribute_names().is_empty(),
+        Condition::Reference { .. } => true,
+    }
 }
 
 /// Refuses a condition without its `row_fields`, since it does not restrict the operation by filter.

@@ -33,7 +33,7 @@ pub struct KeyedNode {
     pub node: Node,
     pub admin: Api,
     pub directory: TempDir,
-    _store: TestStore,
+    pub store: TestStore,
 }
 
 impl KeyedNode {
@@ -46,7 +46,7 @@ impl KeyedNode {
         command.args(["--api-key", ADMIN_KEY, "--log-format", "json", "--api-keys-file"]).arg(keys_path);
         command.stderr(std::fs::File::create(directory.path().join("log")).unwrap());
         let node = Node::spawn(&mut command).await;
-        Self { admin: node.api.with_key(ADMIN_KEY), node, directory, _store: store }
+        Self { admin: node.api.with_key(ADMIN_KEY), node, directory, store }
     }
 
     pub fn create_client(&self, key_name: &str) -> Api {
@@ -57,7 +57,7 @@ impl KeyedNode {
         std::fs::read_to_string(self.directory.path().join("log")).unwrap()
     }
 
-    fn reload_keys(&self, text: impl ToString) {
+    pub fn reload_keys(&self, text: impl ToString) {
         std::fs::write(self.directory.path().join("keys.json"), text.to_string()).unwrap();
         send_signal(&self.node.child, Signal::HUP);
     }
@@ -205,7 +205,10 @@ async fn the_import_and_export_commands_need_only_their_action() {
 async fn sighup_reloads_the_keys_unless_the_file_is_invalid() {
     let create_reader =
         |name, expires_at| create_entry(name, json!({"access": "read-only", "expires_at": expires_at}));
-    let entries = json!([create_reader("old", None), create_reader("expired", Some("2020-01-01T00:00:00Z"))]);
+    let entries = json!([
+        create_entry("old", json!({"access": "read-only"})),
+        create_reader("expired", "2020-01-01T00:00:00Z")
+    ]);
     let node = KeyedNode::start(entries, &[]).await;
     let list_namespaces = async |name| node.create_client(name).get_path("/v1/namespaces").await;
     list_namespaces("old").await.expect_success();
@@ -225,7 +228,7 @@ async fn sighup_reloads_the_keys_unless_the_file_is_invalid() {
         "outcome_unknown",
         "expired",
     );
-    node.reload_keys(json!([create_reader("new", Some("2999-01-01T00:00:00Z"))]));
+    node.reload_keys(json!([create_reader("new", "2999-01-01T00:00:00Z")]));
     wait_until("the new key is valid", async || list_namespaces("new").await.status == 200).await;
     list_namespaces("old").await.expect_error(401, "unauthorized", "not valid");
     let metrics = node.admin.get_path("/metrics").await.expect_success();

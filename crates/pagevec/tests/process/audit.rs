@@ -9,7 +9,7 @@ use crate::support::{Node, Reply, create_serve_command, start_store, wait_until}
 
 const FLAGS: [&str; 6] = ["--api-key", ADMIN_KEY, "--log", "off,pagevec::audit=info", "--log-format", "json"];
 
-/// Returns the complete lines, without the fields that every log line has.
+/// Returns the complete lines of results, without the fields that every log line has.
 fn read_lines(log_file: &NamedTempFile) -> Vec<Json> {
     let parse_line = |line| {
         let mut fields: serde_json::Map<_, _> = serde_json::from_str(line).unwrap();
@@ -17,7 +17,8 @@ fn read_lines(log_file: &NamedTempFile) -> Vec<Json> {
         Json::from(fields)
     };
     let log = std::fs::read_to_string(log_file.path()).unwrap();
-    log.split_inclusive('\n').filter(|line| line.ends_with('\n')).map(parse_line).collect()
+    let lines = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+    lines.filter(|line| line.contains(r#""target":"pagevec::audit""#)).map(parse_line).collect()
 }
 
 #[tokio::test]

@@ -28,14 +28,14 @@ async fn write_rows(node: &KeyedNode) -> Reply {
     node.admin.post_body("docs", json!({"upsert_rows": rows, "schema": schema})).await
 }
 
-fn parse_records(text: &str) -> Vec<Json> {
+pub fn parse_records(text: &str) -> Vec<Json> {
     let lines = text.lines().map(|line| serde_json::from_str::<Json>(line).unwrap());
     lines.filter(|line| line["target"] == "pagevec::audit").collect()
 }
 
 /// `null` in `expected` stands for an absent field.
 #[track_caller]
-fn expect_fields(record: &Json, expected: Json) {
+pub fn expect_fields(record: &Json, expected: Json) {
     let has_fields = expected.as_object().unwrap().iter().all(|(name, value)| record[name] == *value);
     assert!(has_fields, "expected {expected}, got {record}");
 }
@@ -66,8 +66,8 @@ async fn check_level(level: &str) {
     for (query, row_count, response) in [
         (search.clone(), 2, json!({"ids": [3, 2]})),
         (ranking.clone(), 1, json!({"ids": [2]})),
-        (json!({"top_k": 9, "snapshot": "hold"}), 2, json!({"ids": [2, 3]})),
-        (groups, 0, json!({"aggregation_groups": [{"pages": 7, "count": 2}]})),
+        (json!({"top_k": 9}), 2, json!({"ids": [2, 3]})),
+        (groups, 0, json!({"group_count": 1})),
         (
             json!({"queries": [search, count]}),
             2,
@@ -88,6 +88,8 @@ async fn check_level(level: &str) {
             "request": (level != "metadata").then_some(&query), "response": (level == "request-response").then_some(response),
         }));
     }
+    let reply = node.admin.post_body("docs/query", json!({"top_k": 9, "snapshot": "hold"})).await;
+    expect_record(json!({"snapshot": "hold", "index_version": reply.body["index_version"], "row_count": 3}));
     let query = json!({"rank_by": ["vector", "ANN", [1, 3]], "top_k": 2, "include_ground_truth": true});
     let recall = node.admin.create_request(Method::POST, "/v1/namespaces/docs/_debug/recall");
     Reply::receive(recall.json(&query)).await.expect_success();
@@ -140,7 +142,7 @@ async fn no_row_is_returned_while_the_audit_log_is_blocked() {
     let metrics = node.admin.get_path("/metrics").await.expect_success();
     assert!(metrics.as_str().unwrap().contains("pagevec_audit_records_dropped_total 2\n"));
 
-    let mut lines = BufReader::new(pipe).lines().map(|line| parse_records(&line.unwrap()).remove(0));
+    let mut lines = BufReader::new(pipe).lines().flat_map(|line| parse_records(&line.unwrap()));
     expect_fields(&lines.next().unwrap(), json!({"operation": "write"}));
     expect_fields(&lines.next().unwrap(), json!({"request": query}));
     wait_until("the node is ready again", is_ready).await;

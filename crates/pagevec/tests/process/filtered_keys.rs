@@ -85,10 +85,9 @@ async fn send_query(client: &Api, namespace: &str, query: &Json) -> (u16, Json) 
 }
 
 /// `visible` has only the rows of the key, and `all` has the others too.
-async fn compare_namespaces(node: &KeyedNode, snapshot: Option<&str>) {
+async fn compare_namespaces(node: &KeyedNode) {
     let client = node.create_client("reviewer");
-    for mut query in list_queries() {
-        query["snapshot"] = snapshot.into();
+    for query in list_queries() {
         let (status, mut actual) = send_query(&client, "all", &query).await;
         assert_eq!(status == 200, !query.to_string().contains("unknown"), "{query}: {actual}");
         assert_eq!((status, actual.clone()), send_query(&client, "visible", &query).await, "{query}");
@@ -127,7 +126,7 @@ async fn check_isolation(has_partition_key: bool) {
         node.admin.post_body(namespace, select_rows(logged_rows)).await.expect_success();
         post_json(format!("/v1/namespaces/{namespace}/snapshots"), json!({"name": "hold"})).await;
     }
-    compare_namespaces(&node, None).await;
+    compare_namespaces(&node).await;
     let cursor =
         node.admin.post_body("all/query", json!({"top_k": 3})).await.expect_success()["next_cursor"].take();
     let page =
@@ -144,8 +143,12 @@ async fn check_isolation(has_partition_key: bool) {
     node.admin.post_body("all", json!({"patch_rows": patches})).await.expect_success();
     let changes = json!({"patch_rows": [patches[3]], "deletes": [1, 3], "upsert_rows": [entering_row]});
     node.admin.post_body("visible", changes).await.expect_success();
-    compare_namespaces(&node, None).await;
-    compare_namespaces(&node, Some("hold")).await;
+    compare_namespaces(&node).await;
+    for mut query in list_queries() {
+        query["snapshot"] = "hold".into();
+        let reply = node.create_client("reviewer").post_body("all/query", query).await;
+        reply.expect_error(403, "forbidden", "no snapshot");
+    }
 }
 
 #[tokio::test]

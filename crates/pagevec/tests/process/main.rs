@@ -2,6 +2,7 @@
 
 mod access;
 mod audit;
+mod audit_faults;
 mod audit_records;
 mod bulk;
 mod commands;
@@ -18,6 +19,7 @@ mod limits;
 #[cfg(target_os = "linux")]
 mod memory;
 mod openapi;
+mod operation_access;
 mod recall;
 mod slow_queries;
 mod snapshots;

@@ -26,7 +26,7 @@ use parquet::schema::types::ColumnPath;
 
 use crate::bulk::manifest::{
     CREATED_BY, EXPORT_ID_KEY, ExportFileName, FileManifest, INDEX_VERSION_KEY, SINCE_VERSION_KEY,
-    SNAPSHOT_KEY,
+    SNAPSHOT_DIGEST_KEY, compute_snapshot_digest,
 };
 use crate::bulk::protocol::{ExportResponse, PARQUET_SCHEMA_KEY};
 
@@ -79,7 +79,9 @@ pub fn create_parquet_file<W: Write + Send>(
         KeyValue::new(INDEX_VERSION_KEY.to_owned(), export.index_version.to_string()),
         KeyValue::new(EXPORT_ID_KEY.to_owned(), export.export_id.to_string()),
     ];
-    metadata.extend(options.snapshot_name.clone().map(|name| KeyValue::new(SNAPSHOT_KEY.to_owned(), name)));
+    let snapshot_digest =
+        options.snapshot_name.as_ref().map(|name| compute_snapshot_digest(export.export_id, name));
+    metadata.extend(snapshot_digest.map(|digest| KeyValue::new(SNAPSHOT_DIGEST_KEY.to_owned(), digest)));
     metadata.extend(
         options.since_version.map(|version| KeyValue::new(SINCE_VERSION_KEY.to_owned(), version.to_string())),
     );

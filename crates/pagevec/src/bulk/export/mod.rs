@@ -32,7 +32,7 @@ use self::selection::{Selection, SelectionArguments};
 use super::bucket::split_bucket_url;
 use super::formats::read_manifest;
 use super::input::InputFile;
-use super::manifest::{ExportFileName, compute_checksum_patch};
+use super::manifest::{ExportFileName, compute_checksum_patch, compute_snapshot_digest};
 use super::node_pool::{CLEANUP_TIMEOUT, NodePool, TransferArguments, is_not_found, is_refusal};
 use super::progress::{PARTS_TEMPLATE, start_progress_bar};
 use super::protocol::{ExportId, ExportResponse, FindExportsResponse, PartOutput};
@@ -423,9 +423,10 @@ impl ExportJob {
         let is_match = match snapshots.find(|snapshot| snapshot["name"] == *name) {
             Some(snapshot) => snapshot["index_version"] == self.export.index_version,
             None => {
-                let find_name =
-                    move || Ok(files.iter().find_map(|file| read_manifest(file).ok()??.snapshot_name));
-                run_until_stopped(self.stop_signal.clone(), run_blocking(find_name)).await? == self.snapshot
+                let find_digest =
+                    move || Ok(files.iter().find_map(|file| read_manifest(file).ok()??.snapshot_digest));
+                run_until_stopped(self.stop_signal.clone(), run_blocking(find_digest)).await?
+                    == Some(compute_snapshot_digest(self.export.export_id, name))
             }
         };
         ensure!(

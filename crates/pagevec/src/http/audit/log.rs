@@ -1,9 +1,7 @@
-//! The destination of audit records. One thread writes them in batches, so that a slow file blocks no I/O thread.
+//! The queue of audit records. One thread writes them in batches, so that a slow file blocks no I/O thread.
 
-use std::fs::{File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::io::Write;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -12,11 +10,12 @@ use anyhow::Context;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
+use super::destination::Destination;
 use crate::http::{ApiError, Code};
 
 /// The time that a response waits for its record. The log is unavailable while it has an older unwritten one.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The log is unavailable while more wait. Requests in progress add theirs regardless.
+/// New requests wait while more are queued. Requests in progress add theirs regardless.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -49,41 +48,28 @@ struct Queue {
 /// Appends JSON Lines to a file or to stderr.
 pub struct AuditLog {
     pub(super) level: AuditLevel,
-    path: Option<PathBuf>,
+    has_file: bool,
     queue: Mutex<Queue>,
     has_records: Condvar,
     should_reopen: AtomicBool,
 }
 
-fn open_file(path: &Path) -> io::Result<File> {
-    OpenOptions::new().append(true).create(true).mode(0o600).open(path)
-}
-
-/// Writes and removes a prefix of `bytes`, which is all of them unless it fails.
-fn drain_bytes(output: &mut impl Write, bytes: &mut &[u8]) -> io::Result<()> {
-    while !bytes.is_empty() {
-        match output.write(bytes)? {
-            0 => return Err(io::ErrorKind::WriteZero.into()),
-            byte_count => *bytes = &bytes[byte_count..],
-        }
-    }
-    Ok(())
-}
-
 impl AuditLog {
     /// Opens `path`, or uses stderr without one, and starts the writer.
     pub fn open(level: AuditLevel, path: Option<PathBuf>) -> anyhow::Result<Arc<Self>> {
-        let open_path = |path| open_file(path).with_context(|| format!("cannot open {}", path.display()));
-        let file = path.as_deref().map(open_path).transpose()?;
+        let destination = Destination::open(path.clone())
+            .with_context(|| format!("cannot open {}", path.clone().unwrap_or_default().display()))?;
         let log = Arc::new(Self {
             level,
-            path,
+            has_file: path.is_some(),
             queue: Mutex::default(),
             has_records: Condvar::new(),
             should_reopen: AtomicBool::new(false),
         });
         let writer = log.clone();
-        std::thread::Builder::new().name("pagevec-audit".into()).spawn(move || writer.write_batches(file))?;
+        std::thread::Builder::new()
+            .name("pagevec-audit".into())
+            .spawn(move || writer.write_batches(destination))?;
         Ok(log)
     }
 
@@ -95,12 +81,38 @@ impl AuditLog {
     /// Fails while records are not written, or not as fast as they arrive.
     pub fn check_availability(&self) -> Result<(), ApiError> {
         let queue = self.queue.lock();
-        let is_late =
-            queue.writing_time.or(queue.queued_time).is_some_and(|time| time.elapsed() >= WRITE_TIMEOUT);
-        if is_late || queue.batch.bytes.len() > MAX_QUEUED_BYTES {
-            return Err(create_unavailable_error());
+        match queue.writing_time.or(queue.queued_time) {
+            Some(time) if time.elapsed() >= WRITE_TIMEOUT => Err(create_unavailable_error()),
+            _ => Ok(()),
         }
-        Ok(())
+    }
+
+    pub(super) fn is_queue_full(&self) -> bool {
+        self.queue.lock().batch.bytes.len() > MAX_QUEUED_BYTES
+    }
+
+    /// Like [`Self::check_availability`], but first waits for the write of a full queue.
+    pub(super) async fn wait_for_capacity(&self) -> Result<(), ApiError> {
+        self.check_availability()?;
+        if self.is_queue_full() { self.flush_records().await } else { Ok(()) }
+    }
+
+    /// Waits up to `WRITE_TIMEOUT` for the write of the queued records.
+    pub async fn flush_records(&self) -> Result<(), ApiError> {
+        self.append_line(b"").await
+    }
+
+    /// Succeeds once the file has `line`, or else stderr. It stays queued for the file either way.
+    pub(super) async fn append_with_fallback(&self, line: Vec<u8>) -> Result<(), ApiError> {
+        let result = self.append_line(&line).await;
+        if result.is_ok() || !self.has_file {
+            return result;
+        }
+        let write = tokio::task::spawn_blocking(move || std::io::stderr().write_all(&line));
+        match tokio::time::timeout(WRITE_TIMEOUT, write).await {
+            Ok(Ok(Ok(()))) => Ok(()),
+            _ => result,
+        }
     }
 
     /// Queues `line` at once. The result can be awaited for the write, and fails after `WRITE_TIMEOUT`.
@@ -127,31 +139,24 @@ impl AuditLog {
     }
 
     /// Repeats a failed write until it succeeds, so no queued record is lost while the process runs.
-    fn write_batches(&self, mut file: Option<File>) {
+    fn write_batches(&self, mut destination: Destination) {
         loop {
             let Batch { bytes, waiters } = self.take_batch();
-            let mut remaining_bytes = bytes.as_slice();
+            let mut remaining_lines = bytes.as_slice();
             let mut has_failed = false;
-            while let Err(error) = self.write_bytes(&mut file, &mut remaining_bytes) {
-                if !std::mem::replace(&mut has_failed, true) {
-                    tracing::error!(%error, "cannot write the audit log");
+            while !remaining_lines.is_empty() {
+                if self.should_reopen.swap(false, Ordering::Relaxed) {
+                    destination.close_file();
                 }
-                std::thread::sleep(RETRY_DELAY);
+                if let Err(error) = destination.write_lines(&mut remaining_lines) {
+                    if !std::mem::replace(&mut has_failed, true) {
+                        tracing::error!(%error, "cannot write the audit log");
+                    }
+                    std::thread::sleep(RETRY_DELAY);
+                }
             }
             waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
         }
-    }
-
-    fn write_bytes(&self, file: &mut Option<File>, bytes: &mut &[u8]) -> io::Result<()> {
-        let Some(path) = &self.path else { return drain_bytes(&mut io::stderr().lock(), bytes) };
-        if self.should_reopen.swap(false, Ordering::Relaxed) {
-            *file = None;
-        }
-        let file = match file {
-            Some(file) => file,
-            None => file.insert(open_file(path)?),
-        };
-        drain_bytes(file, bytes)
     }
 }
 

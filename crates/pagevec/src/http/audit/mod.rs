@@ -1,24 +1,28 @@
 //! Auditing. Without `--audit-level`, each request that changes, pins or exports rows has a log line. With it, those
 //! requests, queries and denials have a record in the [`AuditLog`] instead.
 
+mod destination;
 mod event;
 mod log;
+mod query_body;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use axum::extract::rejection::RawPathParamsRejection;
 use axum::extract::{RawPathParams, Request, State};
+use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use pagevec_node::WriteOutcome;
 use serde::Serialize;
 
-use self::event::AuditEvent;
+use self::event::{AuditEvent, RequestSummary};
 pub use self::log::{AuditLevel, AuditLog};
+use self::query_body::encode_query_body;
 use super::principal::Principal;
 use super::telemetry::CLIENT_CLOSED_STATUS;
-use super::{ApiError, ApiState};
+use super::{ApiError, ApiState, Authorization};
 
 /// Selects the requests of a route that are audited, and names their operation.
 #[derive(Clone, Copy, Default)]
@@ -30,6 +34,7 @@ pub(super) enum AuditPolicy {
     /// Also has a line without an audit level.
     Export(&'static str),
     /// Like an export, but no failure of the log withholds the response, because the change is committed by then.
+    /// Its start has a record too, which remains if the node is killed before the response.
     Change(&'static str),
 }
 
@@ -43,12 +48,14 @@ impl AuditPolicy {
 }
 
 /// What is known about a request before its result. The record has it without a response too.
-#[derive(Default)]
 pub struct AuditSubject {
-    level: Option<AuditLevel>,
+    log: Option<Arc<AuditLog>>,
+    request: RequestSummary,
     pub(super) principal: OnceLock<Arc<Principal>>,
     /// Set once the request reaches its handler.
     admission: OnceLock<()>,
+    /// Set once the start of a change is recorded.
+    start: OnceLock<()>,
     /// The namespace that a write copies.
     pub source: OnceLock<String>,
     pub snapshot: OnceLock<String>,
@@ -58,7 +65,25 @@ pub struct AuditSubject {
 impl AuditSubject {
     /// Returns the subject that [`audit_request`] logs for `request`.
     pub fn from_request(request: &Request) -> Arc<Self> {
-        request.extensions().get().cloned().unwrap_or_default()
+        request.extensions().get().cloned().expect("every route with a key has the middleware")
+    }
+
+    fn includes_level(&self, level: AuditLevel) -> bool {
+        self.log.as_ref().is_some_and(|log| log.level >= level)
+    }
+
+    /// Records that a change is about to be executed. It must not be executed after an error.
+    pub(super) async fn record_start(&self) -> Result<(), ApiError> {
+        if !matches!(self.request.policy, AuditPolicy::Change(_)) || self.start.set(()).is_err() {
+            return Ok(());
+        }
+        let event = AuditEvent::new(self, None);
+        let Some(log) = &self.log else {
+            event.log_line();
+            return Ok(());
+        };
+        log.check_availability()?;
+        log.append_with_fallback(event.encode_record()).await
     }
 
     /// Returns `parser`, extended to record a body that it accepts. Any other body could hold a secret.
@@ -69,10 +94,8 @@ impl AuditSubject {
         let subject = self.clone();
         move |bytes| {
             let parsed = parser(bytes)?;
-            if subject.level >= Some(AuditLevel::Request) {
-                // Valid JSON has line breaks only between its tokens.
-                let replace_line_break = |&byte| if matches!(byte, b'\n' | b'\r') { b' ' } else { byte };
-                subject.query_body.get_or_init(|| bytes.iter().map(replace_line_break).collect());
+            if subject.includes_level(AuditLevel::Request) {
+                subject.query_body.get_or_init(|| encode_query_body(bytes));
             }
             Ok(parsed)
         }
@@ -85,7 +108,7 @@ impl AuditSubject {
 
     /// Returns the JSON of `summary`, if the audit level includes responses.
     pub(super) fn encode_response(&self, summary: &impl Serialize) -> Result<Option<Vec<u8>>, ApiError> {
-        let is_included = self.level == Some(AuditLevel::RequestResponse);
+        let is_included = self.includes_level(AuditLevel::RequestResponse);
         is_included.then(|| serde_json::to_vec(summary).map_err(ApiError::internal)).transpose()
     }
 }
@@ -130,10 +153,7 @@ pub(super) async fn audit_request(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let log = state.audit_log.as_deref();
-    let subject = Arc::new(AuditSubject { level: log.map(|log| log.level), ..AuditSubject::default() });
-    request.extensions_mut().insert(subject.clone());
-    let event = AuditEvent {
+    let summary = RequestSummary {
         policy,
         start_time: Instant::now(),
         request_id: request.extensions().get().cloned(),
@@ -142,21 +162,29 @@ pub(super) async fn audit_request(
         method: request.method().clone(),
         uri: request.uri().clone(),
         parameters: parameters.ok(),
-        subject,
-        status: CLIENT_CLOSED_STATUS,
-        code: None,
-        details: AuditDetails::default(),
     };
+    let subject = Arc::new(AuditSubject {
+        log: state.audit_log.clone(),
+        request: summary,
+        principal: OnceLock::new(),
+        admission: OnceLock::new(),
+        start: OnceLock::new(),
+        source: OnceLock::new(),
+        snapshot: OnceLock::new(),
+        query_body: OnceLock::new(),
+    });
+    request.extensions_mut().insert(subject.clone());
     // A client cannot avoid the record by closing its connection.
-    let event = scopeguard::guard(event, |event| drop(event.emit_event(log)));
+    let event = AuditEvent::new(&subject, Some(CLIENT_CLOSED_STATUS));
+    let event = scopeguard::guard(event, |event| drop(event.emit_event()));
     let mut response = next.run(request).await;
     let event = AuditEvent {
-        status: response.status().as_u16(),
+        status: Some(response.status().as_u16()),
         code: response.extensions().get::<ApiError>().map(|error| error.code),
         details: response.extensions_mut().remove().unwrap_or_default(),
         ..scopeguard::ScopeGuard::into_inner(event)
     };
-    let Some(write) = event.emit_event(log) else { return response };
+    let Some(write) = event.emit_event() else { return response };
     match write.await {
         Err(error) if response.status().is_success() && !matches!(policy, AuditPolicy::Change(_)) => {
             error.into_response()
@@ -170,7 +198,13 @@ pub(super) async fn admit_audited_request(
     State(state): State<ApiState>,
     request: Request,
 ) -> Result<Request, ApiError> {
-    state.audit_log.as_deref().map_or(Ok(()), AuditLog::check_availability)?;
+    if let Some(log) = &state.audit_log {
+        log.wait_for_capacity().await?;
+    }
     AuditSubject::from_request(&request).admission.get_or_init(|| ());
+    // The other audited methods have a body, after which their operation begins.
+    if matches!(*request.method(), Method::GET | Method::HEAD | Method::DELETE) {
+        Authorization::from_request(&request)?.begin_operation().await?;
+    }
     Ok(request)
 }

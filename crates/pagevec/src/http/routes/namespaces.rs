@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use pagevec_index::format_metric;
+use pagevec_index::{Filter, Schema, Value, format_metric};
 use pagevec_node::{NamespaceDescription, NamespacePage, Node, Scope};
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
@@ -62,7 +62,8 @@ pub async fn list_namespaces(
     parameters: Result<Query<PageParameters>, QueryRejection>,
 ) -> Result<Json<JsonValue>, ApiError> {
     let page = list_covered_namespaces(&state.node, &principal, parameters).await?;
-    let describe_name = |name: &String| match page.errors.get(name) {
+    let describe_name = |name: &String| match page.errors.get(name).filter(|_| principal.row_filter.is_none())
+    {
         Some(error) => json!(FailedNamespace::new(name.clone(), error.clone())),
         None => json!({"id": name}),
     };
@@ -166,12 +167,29 @@ pub struct WarmingParameters {
     partition_key: Option<String>,
 }
 
+/// Returns whether `filter` names values of the partition key, and not the one that is written as `text`.
+fn excludes_partition(schema: &Schema, filter: &Filter, text: &str) -> bool {
+    let values = schema.get_partition_key().and_then(|name| filter.find_required_values(name));
+    let (Some(values), Ok(hash)) = (values, schema.hash_partition_key_text(text)) else { return false };
+    !values.into_iter().flatten().map(Value::to_json).any(|json| {
+        let text = json.as_str().map_or_else(|| json.to_string(), str::to_owned);
+        schema.hash_partition_key_text(&text).is_ok_and(|other| other == hash)
+    })
+}
+
 pub async fn warm_namespace(
     State(state): State<ApiState>,
     Authorized(scope): Authorized,
+    Authenticated(principal): Authenticated,
     parameters: Result<Query<WarmingParameters>, QueryRejection>,
 ) -> Result<(StatusCode, Json<JsonValue>), ApiError> {
     let Query(parameters) = parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
+    if let (Some(filter), Some(text)) = (scope.get_row_filter(), &parameters.partition_key) {
+        let head = state.node.get_retention_service().confirm_head(scope.get_namespace()).await?;
+        if head.schema.as_ref().is_some_and(|schema| excludes_partition(schema, filter, text)) {
+            return Err(principal.create_denial("has filters that exclude this partition_key"));
+        }
+    }
     state.node.warm_namespace(&scope, parameters.partition_key.as_deref()).await?;
     Ok((
         StatusCode::ACCEPTED,

@@ -15,7 +15,8 @@ use serde::Serialize;
 
 use crate::http::response::ResponseEncoder;
 use crate::http::result_memory::QueryResources;
-use crate::http::{ApiError, ApiState, AuditDetails, AuditSubject, Authorized};
+use crate::http::row_filter::RowFilter;
+use crate::http::{ApiError, ApiState, AuditDetails, AuditSubject, Authenticated, Authorized};
 use crate::wire::{
     ParsedQuery, ParsedRecall, Projection, QueryResponse, QueryResult, ResultSummary, WireRows, parse_query,
     parse_recall,
@@ -29,6 +30,7 @@ const MAX_INLINE_FILTER_BYTES: usize = 512 << 10;
 pub async fn query_namespace(
     State(state): State<ApiState>,
     Authorized(scope): Authorized,
+    Authenticated(principal): Authenticated,
     request: Request,
 ) -> Result<Response, ApiError> {
     let start_time = Instant::now();
@@ -40,17 +42,27 @@ pub async fn query_namespace(
     let answer = pin!(async {
         let namespace = scope.get_namespace().to_owned();
         let parse_body = audit_subject.wrap_parser(move |bytes| parse_query(&namespace, bytes));
-        let (query, body_reservation) = body.parse(parse_body).await?;
+        let (mut query, body_reservation) = body.parse(parse_body).await?;
         if let Some(snapshot_name) = &query.snapshot_name {
             audit_subject.snapshot.get_or_init(|| snapshot_name.clone());
         }
+        // A row that has left the key's filter is still within it in an earlier version.
+        if principal.row_filter.is_some() {
+            if query.snapshot_name.is_some() {
+                return Err(principal
+                    .create_denial("has filters, so it reads only the current version, and no snapshot"));
+            }
+            query.max_staleness = None;
+        }
+        let (scope, filter_bytes) =
+            prepare_row_filter(&state, scope, principal.row_filter.as_ref(), &query).await?;
         answer_query(
             &state,
             &scope,
             query,
             permit,
             body_reservation,
-            audit_subject.get_memory_bytes(),
+            audit_subject.get_memory_bytes() + filter_bytes,
             start_time,
         )
         .await
@@ -64,14 +76,34 @@ pub async fn query_namespace(
     Ok(details.attach_to(encoder.encode_query_response(&state.codec_pool, response, reservation).await?))
 }
 
-/// Returns the response, and the reservation for its rows.
+/// Returns `scope` with the form of `row_filter` that the I/O threads can copy quickly, and the size of the copies for
+/// `query`.
+async fn prepare_row_filter(
+    state: &ApiState,
+    scope: Scope,
+    row_filter: Option<&RowFilter>,
+    query: &ParsedQuery,
+) -> Result<(Scope, usize), ApiError> {
+    let Some(row_filter) = row_filter else { return Ok((scope, 0)) };
+    let (mut prepared, mut copy_count) = (&row_filter.parsed, FILTER_COPY_COUNT);
+    if prepared.memory_bytes > MAX_INLINE_FILTER_BYTES {
+        let schema = state.node.describe_namespace(&scope).await?.schema;
+        prepared = row_filter.conform_ids(&schema, &state.codec_pool).await?;
+        // Only the calls to the owners copy a set of ids.
+        copy_count = 1;
+    }
+    let byte_count = copy_count * query.requests.len() * prepared.memory_bytes;
+    Ok((scope.with_row_filter(Some(prepared.filter.clone())), byte_count))
+}
+
+/// Returns the response, and the reservation for its rows. `extra_bytes` are reserved with the query.
 async fn answer_query(
     state: &ApiState,
     scope: &Scope,
     mut query: ParsedQuery,
     permit: QueryPermit,
     mut body_reservation: MemoryReservation,
-    audit_bytes: usize,
+    extra_bytes: usize,
     start_time: Instant,
 ) -> Result<(QueryResponse, Option<MemoryReservation>), ApiError> {
     let snapshot = match &query.snapshot_name {
@@ -95,11 +127,9 @@ async fn answer_query(
     let filter_bytes: usize = filters.map(Filter::get_memory_bytes).sum();
     let cursor_bytes: usize = query.cursors.iter().flatten().map(Cursor::get_memory_bytes).sum();
     // The executor copies each filter, to add that of the key.
-    let restricted_bytes = scope.get_row_filter().map_or(0, |filter| {
-        filter_bytes + FILTER_COPY_COUNT * query.requests.len() * filter.get_memory_bytes()
-    });
+    let restricted_bytes = if scope.get_row_filter().is_some() { filter_bytes } else { 0 };
     body_reservation
-        .wait_for_growth(FILTER_COPY_COUNT * (filter_bytes + cursor_bytes) + restricted_bytes + audit_bytes)
+        .wait_for_growth(FILTER_COPY_COUNT * (filter_bytes + cursor_bytes) + restricted_bytes + extra_bytes)
         .await?;
     let resources = QueryResources::new(permit, body_reservation)
         .reserve_rows(state, scope, row_count, dimension)
@@ -201,7 +231,7 @@ pub async fn measure_recall(
         avg_exhaustive_count: compute_mean(|sample| sample.exact_hits.len() as f64),
         ground_truth: None,
     };
-    let mut data_bytes = 0;
+    let (version, mut data_bytes) = (samples[0].version, 0);
     if includes_ground_truth {
         let convert_sample = |sample: RecallSample| {
             let nearest_neighbors = WireRows::new(sample.exact_hits, Projection::default());
@@ -214,6 +244,7 @@ pub async fn measure_recall(
         Vec::from_iter(response.ground_truth.iter().flatten().map(|truth| &truth.nearest_neighbors));
     let summary = ResultSummary::Results(neighbors.iter().map(|rows| rows.summarize_rows()).collect());
     let details = AuditDetails {
+        version: Some(version),
         response: audit_subject.encode_response(&summary)?,
         ..AuditDetails::from_row_count(neighbors.iter().map(|rows| rows.count_rows()).sum())
     };

@@ -9,7 +9,6 @@ use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
 
 use super::namespaces::format_time;
-use crate::http::audit::AuditSubject;
 use crate::http::idempotency::AttemptHeaders;
 use crate::http::{ApiError, ApiState, AuditDetails, Authorized};
 
@@ -75,9 +74,9 @@ pub async fn create_snapshot(
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let audit_subject = AuditSubject::from_request(&request);
-    let (CreateSnapshotBody { name }, identity) = attempt.parse_request(&state, request).await?;
-    audit_subject.snapshot.get_or_init(|| name.clone());
+    let (CreateSnapshotBody { name }, identity) = attempt
+        .parse_snapshot_request(&state, request, |body: &CreateSnapshotBody| Some(body.name.clone()))
+        .await?;
     let version =
         state.node.get_retention_service().create_snapshot(scope.get_namespace(), &name, identity).await?;
     let details = AuditDetails::from_version(version);

@@ -12,7 +12,7 @@ use serde_json::json;
 use crate::http::audit::AuditSubject;
 use crate::http::idempotency::AttemptHeaders;
 use crate::http::response::ResponseEncoder;
-use crate::http::{Action, ApiError, ApiState, AuditDetails, Authenticated, Authorized, Code};
+use crate::http::{Action, ApiError, ApiState, AuditDetails, Authorization, Authorized, Code};
 use crate::wire::{WriteSummary, parse_schema_update, parse_write};
 
 /// A returned id exists as a value, in the JSON tree and in the encoded response.
@@ -21,23 +21,30 @@ const MATCHED_ID_COPY_COUNT: usize = 3;
 pub async fn write_rows(
     State(state): State<ApiState>,
     Authorized(scope): Authorized,
-    Authenticated(principal): Authenticated,
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
     let start_time = Instant::now();
     let encoder = ResponseEncoder::new(request.headers());
     let audit_subject = AuditSubject::from_request(&request);
-    let parse_body = move |bytes: &[u8]| Ok((parse_write(bytes)?, attempt.identify_write(bytes)));
-    let ((write, identity), mut reservation) = state.read_body(request).await?.parse(parse_body).await?;
-    write.required_actions.iter().try_for_each(|&action| principal.require_any_action(&[action]))?;
+    let authorization = Authorization::from_request(&request)?;
+    let parse_body = move |bytes: &[u8]| {
+        let write = parse_write(bytes)?;
+        let source =
+            write.copy_source.as_ref().map(|source| audit_subject.source.get_or_init(|| source.clone()));
+        let principal = authorization.get_current_principal()?;
+        write.required_actions.iter().try_for_each(|&action| principal.require_any_action(&[action]))?;
+        let source_scope =
+            source.map(|source| principal.authorize_scope(source, &[Action::Export])).transpose()?;
+        Ok((write, source_scope, attempt.identify_write(bytes)))
+    };
+    let ((write, source_scope, identity), mut reservation) =
+        state.read_body(request).await?.parse(parse_body).await?;
     // The write is encoded for the committer.
     let byte_count = 2 * write.request.get_memory_bytes();
     reservation.wait_for_growth(byte_count).await?;
     reservation.resize_to(byte_count)?;
-    if let Some(source) = &write.copy_source {
-        let source_scope = principal.authorize_scope(source, &[Action::Export])?;
-        audit_subject.source.get_or_init(|| source.clone());
+    if let Some(source_scope) = source_scope {
         return copy_namespace(&state.node, &scope, &source_scope, identity).await;
     }
     let summary = WriteSummary::new(&write.request, write.returns_affected_ids);
