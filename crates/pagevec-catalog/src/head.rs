@@ -117,6 +117,9 @@ pub struct Head<S, I> {
     /// The [`RestoreProgress::id`] of the restore that has created the namespace.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub finished_restore_id: Option<u64>,
+    /// Hashes of the idempotency keys of committed releases without a version, which outlive their records.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unversioned_release_keys: Vec<u64>,
 }
 
 /// Names a manifest and the search effort that the recall check chose for it.
@@ -293,6 +296,7 @@ impl<S, I> Default for Head<S, I> {
             lost_snapshots: Vec::new(),
             backup_marks: Vec::new(),
             finished_restore_id: None,
+            unversioned_release_keys: Vec::new(),
         }
     }
 }
@@ -356,7 +360,10 @@ impl<S, I> Head<S, I> {
     where
         S: PartialEq,
     {
-        self.index == other.index && self.log.last() == other.log.last() && self.schema == other.schema
+        self.created_at_ms == other.created_at_ms
+            && self.index == other.index
+            && self.log.last() == other.log.last()
+            && self.schema == other.schema
     }
 
     /// Retains the parameters with which the import `job_id` is committed.
