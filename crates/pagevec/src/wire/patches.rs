@@ -152,6 +152,7 @@ impl PatchByFilter {
     pub fn into_filter_patch(self, allows_partial: bool) -> Result<FilterPatch, ApiError> {
         let filter =
             Filter::from_json(&self.filters.0).map_err(|error| error.with_context("patch_by_filter"))?;
+        filter.check_has_condition().map_err(|error| error.with_context("patch_by_filter"))?;
         match self.patch {
             WirePatch(Some(_), _) => Err(ApiError::invalid("patch_by_filter: a patch cannot change the id")),
             WirePatch(None, patch) => Ok(FilterPatch { filter, patch, allows_partial }),

@@ -1,4 +1,4 @@
-//! Analyses that find delete filters which probably match more rows than the client intends.
+//! Analyses that find filters of deletes and patches which probably match more rows than the client intends.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +8,7 @@ use crate::rows::{ID_FIELD, InvalidInput, ensure_input};
 impl Filter {
     /// Fails if the filter has no condition, or if an empty list makes it match every row.
     pub fn check_has_condition(&self) -> Result<(), InvalidInput> {
-        const HINT: &str = r#"to delete every row, use ["id", "NotEq", null]"#;
+        const HINT: &str = r#"to select every row, use ["id", "NotEq", null]"#;
         ensure_input!(self.has_condition(), "the filter has no condition; {HINT}");
         ensure_input!(
             self.evaluate_constant() != Some(true),
