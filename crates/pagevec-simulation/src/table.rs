@@ -31,7 +31,13 @@ impl Shape {
             AttributeSchema { is_partition_key, ..attribute_type.into() },
         )]);
         attributes.extend(declare_label());
-        SchemaUpdate { metric, dimension, id_type: Some(IdType::Integer), attributes }
+        SchemaUpdate {
+            metric,
+            dimension,
+            id_type: Some(IdType::Integer),
+            attributes,
+            ..SchemaUpdate::default()
+        }
     }
 
     /// Computes the distance without the product's kernels. Coordinates are small integers, so a squared

@@ -6,8 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tantivy::fieldnorm::FieldNormReader;
 
-use crate::analyzer::Analyzer;
-use crate::{IndexError, PostingsSource, TextIndex, TokenQuery};
+use crate::{AnalyzedText, IndexError, PostingsSource, TextIndex, TokenQuery};
 
 /// The saturation of the term frequency.
 pub const BM25_K1: f64 = 1.2;
@@ -21,7 +20,7 @@ const PREFIX_SCORE: f32 = 1.0;
 pub struct TextProfile {
     /// tantivy's one-byte code of the number of tokens.
     length_code: u8,
-    /// For each term of the query.
+    /// For each term set of the query, the frequency of its most frequent term.
     frequencies: Vec<u32>,
     has_prefix: bool,
 }
@@ -30,7 +29,7 @@ pub struct TextProfile {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bm25Statistics {
     lengths: LengthSum,
-    /// For each term of the query, the number of rows that have it.
+    /// For each term set of the query, the number of rows that have it.
     term_row_counts: Vec<u64>,
 }
 
@@ -62,19 +61,20 @@ impl FromIterator<u8> for LengthSum {
 impl TextProfile {
     /// Analyzes the `strings` of one value.
     pub fn from_strings<'a>(query: &TokenQuery, strings: impl IntoIterator<Item = &'a str>) -> Self {
-        let mut profile = Self { frequencies: vec![0; query.terms.len()], ..Self::default() };
-        let mut analyzer = Analyzer::new(query.options);
-        let mut token_count = 0;
-        for text in strings {
-            analyzer.visit_tokens(text, |token| {
-                token_count += 1;
-                profile.has_prefix |= query.has_prefix(token.text);
-                if let Some(term_index) = query.find_term_index(token.text) {
-                    profile.frequencies[term_index] += 1;
-                }
-            });
+        Self::from_text(query, &query.analyze_value(strings))
+    }
+
+    /// `text` must be analyzed with [`TokenQuery::get_options`].
+    pub fn from_text(query: &TokenQuery, text: &AnalyzedText) -> Self {
+        assert_eq!(text.options, query.options, "the value and the operand have different analyzers");
+        let get_frequency = |terms: &Vec<String>| {
+            terms.iter().map(|term| text.list_positions(term).count() as u32).max().unwrap_or(0)
+        };
+        Self {
+            length_code: FieldNormReader::fieldnorm_to_id(text.token_count),
+            frequencies: query.term_sets.iter().map(get_frequency).collect(),
+            has_prefix: query.prefix.as_ref().is_some_and(|prefix| text.has_prefix(prefix)),
         }
-        Self { length_code: FieldNormReader::fieldnorm_to_id(token_count), ..profile }
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -156,14 +156,14 @@ impl TextIndex {
             row_count: self.length_sum.row_count - excluded.row_count,
             token_count: self.length_sum.token_count - excluded.token_count,
         };
-        let mut term_row_counts = vec![0; query.terms.len()];
-        for (term, row_count) in query.terms.iter().zip(&mut term_row_counts) {
-            let Some(term) = self.find_term(term)? else { continue };
-            if excluded.row_count == 0 {
+        let mut term_row_counts = vec![0; query.term_sets.len()];
+        for (terms, row_count) in query.term_sets.iter().zip(&mut term_row_counts) {
+            let terms = self.find_term_set(terms)?;
+            if let ([term], 0) = (terms.as_slice(), excluded.row_count) {
                 *row_count = term.doc_freq.into();
                 continue;
             }
-            self.visit_postings(&term, source, |rows, _| {
+            self.visit_set_postings(&terms, source, |rows, _| {
                 *row_count += rows.iter().filter(|&&row| !contains_row(excluded_words, row)).count() as u64;
             })?;
         }
@@ -180,9 +180,9 @@ impl TextIndex {
     ) -> Result<(), IndexError> {
         let penalties: [f32; 256] = std::array::from_fn(|code| weights.compute_length_penalty(code as u8));
         let length_codes = &self.length_codes[..];
-        for (term, &weight) in query.terms.iter().zip(&weights.term_weights) {
-            let Some(term) = self.find_term(term)? else { continue };
-            self.visit_postings(&term, source, |rows, frequencies| {
+        for (terms, &weight) in query.term_sets.iter().zip(&weights.term_weights) {
+            let terms = self.find_term_set(terms)?;
+            self.visit_set_postings(&terms, source, |rows, frequencies| {
                 for (&row, &frequency) in rows.iter().zip(frequencies) {
                     if let Some((score, &code)) =
                         scores.get_mut(row as usize).zip(length_codes.get(row as usize))
@@ -209,12 +209,12 @@ impl TextIndex {
         let prefix_words = self.match_prefix(query, source)?.unwrap_or_default();
         let mut profiles = Vec::from_iter(selected_rows.iter().map(|&row| TextProfile {
             length_code: self.length_codes.get(row as usize).copied().unwrap_or(0),
-            frequencies: vec![0; query.terms.len()],
+            frequencies: vec![0; query.term_sets.len()],
             has_prefix: contains_row(&prefix_words, row),
         }));
-        for (term_index, term) in query.terms.iter().enumerate() {
-            let Some(term) = self.find_term(term)? else { continue };
-            self.visit_postings(&term, source, |rows, frequencies| {
+        for (term_index, terms) in query.term_sets.iter().enumerate() {
+            let terms = self.find_term_set(terms)?;
+            self.visit_set_postings(&terms, source, |rows, frequencies| {
                 for (row, &frequency) in rows.iter().zip(frequencies) {
                     if let Ok(index) = selected_rows.binary_search(row) {
                         profiles[index].frequencies[term_index] = frequency;

@@ -4,16 +4,19 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use serde::{Deserialize, Serialize};
 use tantivy::directory::RamDirectory;
+use tantivy::fieldnorm::FieldNormReader;
 use tantivy::indexer::merge_indices;
 use tantivy::schema::{Field, IndexRecordOption, Schema, TextFieldIndexing, TextOptions};
 use tantivy::tokenizer::{Token, TokenStream, Tokenizer, TokenizerManager};
 use tantivy::{Directory, Index, IndexBuilder, IndexSettings, SegmentReader, TantivyDocument};
 
-use crate::analyzer::Analyzer;
-use crate::{AnalyzerOptions, IndexError, MAX_QUERY_TOKEN_COUNT, MAX_SLOP};
+use crate::analyzer::{Analyzer, STRING_POSITION_GAP};
+use crate::{AnalyzerOptions, IndexError};
 
 pub(crate) const FIELD: Field = Field::from_field_id(0);
 pub(crate) const POSTINGS_EXTENSION: &str = "idx";
@@ -28,8 +31,6 @@ const INITIAL_MEMORY_BYTES: usize = 1 << 20;
 const READER_BYTES: usize = 2048;
 /// A writer may grow by this much, however short the text is.
 const MIN_WRITER_BYTES: usize = 8 << 20;
-/// The positions between two strings of an array. No sequence spans that many.
-const STRING_POSITION_GAP: usize = MAX_QUERY_TOKEN_COUNT + MAX_SLOP as usize;
 
 /// An index without its *body*, which is the postings of all terms and then their positions.
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,12 +39,17 @@ pub struct IndexHeader {
     pub(crate) row_count: u32,
     /// By extension.
     pub(crate) files: BTreeMap<String, StoredFile>,
+    /// The code of each row's number of tokens. Empty if that is its number of terms, which `files` have.
+    #[serde(default, with = "serde_bytes", skip_serializing_if = "Vec::is_empty")]
+    pub(crate) length_codes: Vec<u8>,
 }
 
 impl IndexHeader {
     /// Returns an upper bound on the memory of the open index, and on the encoded size.
     pub fn measure_bytes(&self) -> usize {
-        READER_BYTES + self.files.values().map(|file| file.bytes.len()).sum::<usize>()
+        READER_BYTES
+            + self.length_codes.len()
+            + self.files.values().map(|file| file.bytes.len()).sum::<usize>()
     }
 }
 
@@ -79,21 +85,25 @@ pub fn build_index<'a>(
         document
     });
     write_partial_indexes(options, &mut documents, text_bytes.max(MIN_WRITER_BYTES))
-        .and_then(merge_partial_indexes)
-        .and_then(|index| split_files(options, &index))
+        .and_then(|(indexes, length_codes)| {
+            split_files(options, &merge_partial_indexes(indexes)?, length_codes)
+        })
         .expect("an index in memory is built without I/O")
 }
 
 /// Indexes consecutive ranges of `documents`. A writer takes several times the memory of its finished index, so each ends
-/// once it has grown by `max_writer_bytes`.
+/// once it has grown by `max_writer_bytes`. Also returns [`IndexHeader::length_codes`].
 fn write_partial_indexes(
     options: AnalyzerOptions,
     documents: &mut dyn Iterator<Item = TantivyDocument>,
     max_writer_bytes: usize,
-) -> Result<Vec<Index>, IndexError> {
+) -> Result<(Vec<Index>, Vec<u8>), IndexError> {
     let tokenizers = TokenizerManager::new();
-    tokenizers
-        .register(TOKENIZER_NAME, WordTokenizer { analyzer: Analyzer::new(options), tokens: Vec::new() });
+    let tokenizer =
+        WordTokenizer { analyzer: Analyzer::new(options), tokens: Vec::new(), token_count: Arc::default() };
+    let token_count = tokenizer.token_count.clone();
+    tokenizers.register(TOKENIZER_NAME, tokenizer);
+    let mut length_codes = Vec::new();
     let mut documents = documents.peekable();
     let mut indexes = Vec::new();
     while documents.peek().is_some() {
@@ -104,27 +114,35 @@ fn write_partial_indexes(
         let initial_bytes = writer.mem_usage();
         for document in documents.by_ref() {
             writer.add_document(document)?;
+            if options.has_unstemmed_terms() || options.has_boundary_terms() {
+                length_codes.push(FieldNormReader::fieldnorm_to_id(token_count.swap(0, Ordering::Relaxed)));
+            }
             if writer.mem_usage() >= initial_bytes + max_writer_bytes {
                 break;
             }
         }
         indexes.push(writer.finalize()?);
     }
-    Ok(indexes)
+    Ok((indexes, length_codes))
 }
 
 fn merge_partial_indexes(mut indexes: Vec<Index>) -> Result<Index, IndexError> {
     if indexes.len() == 1 { Ok(indexes.remove(0)) } else { merge_indices(&indexes, RamDirectory::create()) }
 }
 
-fn split_files(options: AnalyzerOptions, index: &Index) -> Result<(IndexHeader, Vec<u8>), IndexError> {
+fn split_files(
+    options: AnalyzerOptions,
+    index: &Index,
+    length_codes: Vec<u8>,
+) -> Result<(IndexHeader, Vec<u8>), IndexError> {
     let segment = index.searchable_segments()?.remove(0);
     let inverted_index = SegmentReader::open(&segment)?.inverted_index(FIELD)?;
     let terms = inverted_index.terms();
     let mut last_term = Vec::new();
     terms.ord_to_term(terms.num_terms().saturating_sub(1) as u64, &mut last_term)?;
     let last_term_info = terms.get(&last_term)?.unwrap_or_default();
-    let mut header = IndexHeader { options, row_count: segment.meta().max_doc(), files: BTreeMap::new() };
+    let mut header =
+        IndexHeader { options, row_count: segment.meta().max_doc(), files: BTreeMap::new(), length_codes };
     let mut body = Vec::with_capacity(last_term_info.postings_range.end + last_term_info.positions_range.end);
     for extension in EXTENSIONS {
         let path = format!("{}.{extension}", segment.id().uuid_string());
@@ -151,6 +169,8 @@ struct WordTokenizer {
     analyzer: Analyzer,
     /// Their allocations are reused for each string.
     tokens: Vec<Token>,
+    /// The sum of the results of [`Analyzer::visit_terms`].
+    token_count: Arc<AtomicU32>,
 }
 
 struct WordStream<'a> {
@@ -162,18 +182,19 @@ impl Tokenizer for WordTokenizer {
     type TokenStream<'a> = WordStream<'a>;
 
     fn token_stream<'a>(&'a mut self, text: &'a str) -> WordStream<'a> {
-        let mut token_count = 0;
-        self.analyzer.visit_tokens(text, |word| {
-            if token_count == self.tokens.len() {
+        let mut term_count = 0;
+        let token_count = self.analyzer.visit_terms(text, |term, position| {
+            if term_count == self.tokens.len() {
                 // tantivy starts the next string after the end of the last token.
-                self.tokens.push(Token { position_length: STRING_POSITION_GAP, ..Token::default() });
+                self.tokens.push(Token { position_length: STRING_POSITION_GAP as usize, ..Token::default() });
             }
-            let token = &mut self.tokens[token_count];
-            token.position = word.position;
-            word.text.clone_into(&mut token.text);
-            token_count += 1;
+            let token = &mut self.tokens[term_count];
+            token.position = position as usize;
+            term.clone_into(&mut token.text);
+            term_count += 1;
         });
-        WordStream { tokens: &mut self.tokens[..token_count], consumed_count: 0 }
+        self.token_count.fetch_add(token_count, Ordering::Relaxed);
+        WordStream { tokens: &mut self.tokens[..term_count], consumed_count: 0 }
     }
 }
 
@@ -205,10 +226,11 @@ mod tests {
                 (0..row % 3).for_each(|_| document.add_text(FIELD, format!("a w{} a x{row}", row % 7)));
                 document
             });
-            let indexes = write_partial_indexes(options, &mut documents, max_writer_bytes).unwrap();
+            let (indexes, length_codes) =
+                write_partial_indexes(options, &mut documents, max_writer_bytes).unwrap();
             assert_eq!(indexes.len(), expected_index_count);
             let index = merge_partial_indexes(indexes).unwrap();
-            format!("{:?}", split_files(options, &index).unwrap())
+            format!("{:?}", split_files(options, &index, length_codes).unwrap())
         };
         assert_eq!(encode_index(0, 200), encode_index(MIN_WRITER_BYTES, 1));
     }

@@ -2,20 +2,25 @@
 //!
 //! See `journal/text-indexes.md`.
 
+mod analyzed_text;
 mod analyzer;
+mod analyzer_encoding;
 mod bm25;
 mod directory;
 mod index_reader;
 mod index_writer;
+mod legacy_analyzer;
 mod pattern;
 mod token_query;
+mod word_analyzer;
 
-pub use analyzer::{AnalyzerOptions, Language};
+pub use analyzed_text::AnalyzedText;
+pub use analyzer::{AnalyzerOptions, LATEST_ANALYZER_REVISION, Language};
 pub use bm25::{BM25_B, BM25_K1, Bm25Statistics, Bm25Weights, TextProfile};
 pub use index_reader::{PostingsSource, TextIndex};
 pub use index_writer::{IndexHeader, build_index};
 pub use pattern::{Pattern, PatternSyntax};
-pub use token_query::{MAX_QUERY_TOKEN_COUNT, MAX_SLOP, TokenOperator, TokenQuery};
+pub use token_query::{MAX_OPERAND_BYTES, MAX_QUERY_TOKEN_COUNT, MAX_SLOP, TokenOperator, TokenQuery};
 
 /// A query or an option is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,5 +1,7 @@
 //! Globs and regular expressions.
 
+use std::str::Chars;
+
 use regex::{Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
 
@@ -25,15 +27,19 @@ pub struct Pattern {
 }
 
 impl Pattern {
-    pub fn new(syntax: PatternSyntax, pattern: &str) -> Result<Self, InvalidText> {
+    /// Without `has_class_escapes`, a backslash in a class of a glob is a member.
+    pub fn new(syntax: PatternSyntax, pattern: &str, has_class_escapes: bool) -> Result<Self, InvalidText> {
         if pattern.len() > MAX_PATTERN_BYTES {
             return Err(InvalidText(format!(
                 "the pattern has {} bytes, the limit is {MAX_PATTERN_BYTES}",
                 pattern.len()
             )));
         }
-        let expression =
-            if syntax == PatternSyntax::Regex { pattern.to_owned() } else { translate_glob(pattern)? };
+        let expression = if syntax == PatternSyntax::Regex {
+            pattern.to_owned()
+        } else {
+            translate_glob(pattern, has_class_escapes)?
+        };
         let regex = RegexBuilder::new(&expression)
             .case_insensitive(syntax == PatternSyntax::CaseInsensitiveGlob)
             .size_limit(MAX_COMPILED_BYTES)
@@ -58,7 +64,7 @@ fn append_literal(character: char, expression: &mut String) {
 
 /// Accepts the syntax of the `globset` crate. That crate matches bytes, so its `?`, its classes and its case folding
 /// are wrong outside ASCII.
-fn translate_glob(glob: &str) -> Result<String, InvalidText> {
+fn translate_glob(glob: &str, has_class_escapes: bool) -> Result<String, InvalidText> {
     let mut expression = String::new();
     let mut characters = glob.chars();
     let mut brace_depth = 0;
@@ -72,7 +78,9 @@ fn translate_glob(glob: &str) -> Result<String, InvalidText> {
             }
             '*' => expression.push_str(".*"),
             '?' => expression.push('.'),
-            '[' => characters = translate_class(characters.as_str(), &mut expression)?.chars(),
+            '[' => {
+                characters = translate_class(characters.as_str(), has_class_escapes, &mut expression)?.chars()
+            }
             '{' => {
                 brace_depth += 1;
                 expression.push_str("(?:");
@@ -102,22 +110,30 @@ fn translate_glob(glob: &str) -> Result<String, InvalidText> {
 }
 
 /// Translates the class whose `[` precedes `glob`, and returns the text after its `]`.
-fn translate_class<'a>(glob: &'a str, expression: &mut String) -> Result<&'a str, InvalidText> {
+fn translate_class<'a>(
+    glob: &'a str,
+    has_escapes: bool,
+    expression: &mut String,
+) -> Result<&'a str, InvalidText> {
     let negated_members = glob.strip_prefix(['!', '^']);
-    let members = negated_members.unwrap_or(glob);
-    // A leading `]` is a member.
-    let (end, _) = (members.match_indices(']').find(|&(offset, _)| offset > 0))
-        .ok_or_else(|| describe_invalid_glob("a '[' has no ']'"))?;
     expression.push_str(if negated_members.is_some() { "[^" } else { "[" });
-    let mut characters = members[..end].chars();
-    while let Some(character) = characters.next() {
-        append_literal(character, expression);
-        if let Some(range_end) = characters.as_str().strip_prefix('-').and_then(|rest| rest.chars().next()) {
-            characters.nth(1);
+    let mut characters = negated_members.unwrap_or(glob).chars();
+    let read_member = |characters: &mut Chars<'_>| {
+        let member = characters.next();
+        let member = if has_escapes && member == Some('\\') { characters.next() } else { member };
+        member.ok_or_else(|| describe_invalid_glob("a '[' has no ']'"))
+    };
+    // A leading `]` is a member, and so is a trailing `-`.
+    loop {
+        append_literal(read_member(&mut characters)?, expression);
+        if let Some(rest) = characters.as_str().strip_prefix('-').filter(|rest| !rest.starts_with(']')) {
+            characters = rest.chars();
             expression.push('-');
-            append_literal(range_end, expression);
+            append_literal(read_member(&mut characters)?, expression);
+        }
+        if let Some(rest) = characters.as_str().strip_prefix(']') {
+            expression.push(']');
+            return Ok(rest);
         }
     }
-    expression.push(']');
-    Ok(&members[end + 1..])
 }

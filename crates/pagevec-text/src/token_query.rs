@@ -2,11 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::analyzer::Analyzer;
-use crate::{AnalyzerOptions, InvalidText};
+use crate::analyzer::{BOUNDARY_TERM, Word};
+use crate::{AnalyzedText, AnalyzerOptions, InvalidText, LATEST_ANALYZER_REVISION, legacy_analyzer};
 
 /// Words of one operand, stop words included.
 pub const MAX_QUERY_TOKEN_COUNT: usize = 1024;
+/// Bytes of one operand.
+pub const MAX_OPERAND_BYTES: usize = 1 << 20;
 pub const MAX_SLOP: u32 = 1000;
 
 /// How the tokens of an operand must occur in a text.
@@ -26,8 +28,8 @@ pub enum TokenOperator {
 
 #[derive(Debug)]
 pub(crate) struct QueryToken {
-    /// An index into [`TokenQuery::terms`].
-    term_index: usize,
+    /// An index into [`TokenQuery::term_sets`].
+    set_index: usize,
     position: u32,
 }
 
@@ -36,17 +38,29 @@ pub(crate) struct QueryToken {
 pub struct TokenQuery {
     pub(crate) options: AnalyzerOptions,
     pub(crate) operator: TokenOperator,
-    /// Sorted and distinct.
-    pub(crate) terms: Vec<String>,
-    /// The last word under `last_as_prefix`, which `tokens` then omit.
+    /// The sorted and distinct [`Word::terms`] of `tokens`, and those of `boundary_set_index`.
+    pub(crate) term_sets: Vec<Vec<String>>,
+    /// The start of the terms that the last word matches under `last_as_prefix`. `tokens` then omit that word.
     pub(crate) prefix: Option<String>,
     tokens: Vec<QueryToken>,
+    word_count: u32,
+    /// The index of [`BOUNDARY_TERM`] in `term_sets`, if a sequence starts or ends with a removed stop word.
+    boundary_set_index: Option<usize>,
+    /// See [`Self::check_exactness`].
+    inexactness: Option<InvalidText>,
+}
+
+/// Returns whether a word of `text` ends with `*`, which is punctuation, but is probably meant as a wildcard.
+fn has_wildcard(text: &str, last_as_prefix: bool) -> bool {
+    let words = text.split_whitespace().rev().skip(last_as_prefix.into());
+    (words.filter_map(|word| word.strip_suffix('*')))
+        .any(|start| start.ends_with(char::is_alphanumeric) && !start.contains('*'))
 }
 
 impl TokenQuery {
     /// Fails if the index cannot decide the condition: ignoring a word of `text` would match other rows.
     pub fn new(options: AnalyzerOptions, operator: TokenOperator, text: &str) -> Result<Self, InvalidText> {
-        let (query, max_word_length) = Self::analyze_operand(options, operator, text)?;
+        let (mut query, max_word_length) = Self::analyze_operand(options, operator, text)?;
         if max_word_length > options.max_token_length.into() {
             return Err(InvalidText(format!(
                 "the operand has a word of {max_word_length} characters, but words above the max_token_length of {} \
@@ -57,6 +71,12 @@ impl TokenQuery {
         if query.count_tokens() == 0 {
             return Err(InvalidText(
                 "the operand has no token; punctuation and removed stop words are not indexed".into(),
+            ));
+        }
+        if has_wildcard(text, query.prefix.is_some()) {
+            query.inexactness = Some(InvalidText(
+                "a word of the operand ends with '*', which is no wildcard; use last_as_prefix, or remove it"
+                    .into(),
             ));
         }
         Ok(query)
@@ -71,103 +91,140 @@ impl TokenQuery {
         Self::analyze_operand(options, TokenOperator::Any { last_as_prefix }, text).map(|(query, _)| query)
     }
 
+    /// Fails if the query would miss or add rows. A request is then refused, but a stored filter keeps its meaning.
+    pub fn check_exactness(&self) -> Result<(), InvalidText> {
+        self.inexactness.clone().map_or(Ok(()), Err)
+    }
+
     /// Also returns the number of characters of the longest word.
     fn analyze_operand(
         options: AnalyzerOptions,
         operator: TokenOperator,
         text: &str,
     ) -> Result<(Self, usize), InvalidText> {
-        let mut word_count = 0;
-        let mut max_word_length = 0;
-        let mut last_word = String::new();
-        Analyzer::with_all_words(options).visit_tokens(text, |token| {
-            word_count += 1;
-            token.text.clone_into(&mut last_word);
-            max_word_length = max_word_length.max(text[token.byte_range].chars().count());
-        });
+        let words = options.list_words(text, MAX_QUERY_TOKEN_COUNT + 1);
+        let word_count = words.len();
         if word_count > MAX_QUERY_TOKEN_COUNT {
             return Err(InvalidText(format!(
-                "the operand has {word_count} words, the limit is {MAX_QUERY_TOKEN_COUNT}"
+                "the operand has at least {word_count} words, the limit is {MAX_QUERY_TOKEN_COUNT}"
             )));
         }
-        let prefix = match operator {
+        let (prefix, has_outer_stopword) = match operator {
             TokenOperator::All { last_as_prefix } | TokenOperator::Any { last_as_prefix } => {
-                (last_as_prefix && word_count > 0).then_some(last_word)
+                (words.last().filter(|_| last_as_prefix).map(|word| options.format_prefix(word)), false)
             }
             TokenOperator::Sequence { slop } if slop > MAX_SLOP => {
                 return Err(InvalidText(format!("slop must be 0 to {MAX_SLOP}, got {slop}")));
             }
-            TokenOperator::Sequence { .. } => None,
-        };
-        let mut words = Vec::new();
-        Analyzer::new(options).visit_tokens(text, |token| {
-            if prefix.is_none() || token.position + 1 < word_count {
-                words.push((token.text.to_owned(), token.position as u32));
+            TokenOperator::Sequence { .. } => {
+                (None, words.first().into_iter().chain(words.last()).any(|word| word.terms.is_empty()))
             }
-        });
-        let mut terms = Vec::from_iter(words.iter().map(|(word, _)| word.clone()));
-        terms.sort_unstable();
-        terms.dedup();
-        let tokens = Vec::from_iter(words.into_iter().map(|(word, position)| QueryToken {
-            term_index: terms.partition_point(|term| *term < word),
-            position,
-        }));
-        Ok((Self { options, operator, terms, prefix, tokens }, max_word_length))
+        };
+        let whole_words = &words[..word_count - usize::from(prefix.is_some())];
+        let token_words = whole_words.iter().zip(0..).filter(|(word, _)| !word.terms.is_empty());
+        let boundary_set =
+            (has_outer_stopword && options.has_boundary_terms()).then(|| vec![BOUNDARY_TERM.to_owned()]);
+        let mut term_sets = Vec::from_iter(token_words.clone().map(|(word, _)| word.terms.clone()));
+        term_sets.extend(boundary_set.clone());
+        term_sets.sort_unstable();
+        term_sets.dedup();
+        let find_set_index = |terms: &Vec<String>| term_sets.partition_point(|set| set < terms);
+        let create_token =
+            |(word, position): (&Word, u32)| QueryToken { set_index: find_set_index(&word.terms), position };
+        let legacy_cause = match options.revision {
+            0 if has_outer_stopword => {
+                Some("the sequence starts or ends with a removed stop word".to_owned())
+            }
+            0 => legacy_analyzer::find_inexact_word(options, text, &words, prefix.is_some()),
+            _ => None,
+        };
+        let query = Self {
+            options,
+            operator,
+            prefix,
+            tokens: token_words.map(create_token).collect(),
+            word_count: word_count as u32,
+            boundary_set_index: boundary_set.as_ref().map(find_set_index),
+            term_sets,
+            inexactness: legacy_cause.map(|cause| {
+                InvalidText(format!(
+                    "{cause}, so revision 0 of the analyzer would match the wrong rows; to index the attribute again, \
+                     declare its full_text_search options with \"revision\": {LATEST_ANALYZER_REVISION}"
+                ))
+            }),
+        };
+        Ok((query, words.iter().map(|word| word.length).max().unwrap_or(0)))
     }
 
-    pub(crate) fn has_prefix(&self, token: &str) -> bool {
-        self.prefix.as_ref().is_some_and(|prefix| token.starts_with(prefix))
-    }
-
-    pub(crate) fn find_term_index(&self, token: &str) -> Option<usize> {
-        self.terms.binary_search_by(|term| term.as_str().cmp(token)).ok()
+    pub fn get_options(&self) -> AnalyzerOptions {
+        self.options
     }
 
     pub fn count_tokens(&self) -> usize {
         self.tokens.len() + usize::from(self.prefix.is_some())
     }
 
+    /// Analyzes the `strings` of one value for this query alone.
+    pub(crate) fn analyze_value<'a>(&self, strings: impl IntoIterator<Item = &'a str>) -> AnalyzedText {
+        let mut terms = Vec::from_iter(self.term_sets.iter().flatten().map(String::as_str));
+        terms.sort_unstable();
+        AnalyzedText::with_selected_terms(self.options, strings, |term| {
+            terms.binary_search(&term).is_ok()
+                || self.prefix.as_ref().is_some_and(|prefix| term.starts_with(prefix))
+        })
+    }
+
     /// Evaluates the condition on the `strings` of one value, without an index.
     pub fn matches<'a>(&self, strings: impl IntoIterator<Item = &'a str>) -> bool {
-        let mut analyzer = Analyzer::new(self.options);
-        let mut term_positions = vec![Vec::new(); self.terms.len()];
-        let mut has_prefix = false;
-        for text in strings {
-            analyzer.visit_tokens(text, |token| {
-                has_prefix |= self.has_prefix(token.text);
-                if let Some(term_index) = self.find_term_index(token.text) {
-                    term_positions[term_index].push(token.position as u32);
-                }
-            });
-            if let TokenOperator::Sequence { slop } = self.operator {
-                if self.has_sequence(&term_positions, slop) {
-                    return true;
-                }
-                term_positions.iter_mut().for_each(Vec::clear);
-            }
-        }
-        let term_results = term_positions.iter().map(|positions| !positions.is_empty());
-        let mut results = term_results.chain(self.prefix.as_ref().map(|_| has_prefix));
+        self.matches_text(&self.analyze_value(strings))
+    }
+
+    /// Like [`Self::matches`], for a value that is analyzed with [`Self::get_options`].
+    pub fn matches_text(&self, text: &AnalyzedText) -> bool {
+        assert_eq!(text.options, self.options, "the value and the operand have different analyzers");
+        let has_term = |term: &String| text.list_positions(term).next().is_some();
+        let set_results = self.term_sets.iter().map(|terms| terms.iter().any(has_term));
+        let mut results = set_results.chain(self.prefix.as_ref().map(|prefix| text.has_prefix(prefix)));
         match self.operator {
             TokenOperator::All { .. } => results.all(|is_present| is_present),
             TokenOperator::Any { .. } => results.any(|is_present| is_present),
-            TokenOperator::Sequence { .. } => false,
+            TokenOperator::Sequence { slop } => {
+                let list_positions = |terms: &Vec<String>| {
+                    let mut positions =
+                        Vec::from_iter(terms.iter().flat_map(|term| text.list_positions(term)));
+                    positions.sort_unstable();
+                    positions
+                };
+                results.all(|is_present| is_present)
+                    && self.has_sequence(&Vec::from_iter(self.term_sets.iter().map(list_positions)), slop)
+            }
         }
     }
 
-    /// `term_positions` has the ascending positions of each of `terms` in one text.
-    pub(crate) fn has_sequence(&self, term_positions: &[Vec<u32>], slop: u32) -> bool {
-        let first_token = &self.tokens[0];
-        term_positions[first_token.term_index].iter().any(|&start| {
+    /// `set_positions` has the ascending positions of each of `term_sets` in one value.
+    pub(crate) fn has_sequence(&self, set_positions: &[Vec<u32>], slop: u32) -> bool {
+        let find_position = |set_index: usize, min_position: u32, max_position: u32| {
+            let positions = &set_positions[set_index];
+            let index = positions.partition_point(|&position| position < min_position);
+            positions.get(index).copied().filter(|&position| position <= max_position)
+        };
+        let (first_token, last_token) = (&self.tokens[0], &self.tokens[self.tokens.len() - 1]);
+        set_positions[first_token.set_index].iter().any(|&start| {
             // The earliest occurrence of each token leaves the most slop for the following ones.
             let find_next = |previous: u32, [previous_token, token]: &[QueryToken; 2]| {
-                let positions = &term_positions[token.term_index];
                 let min_position = previous + token.position - previous_token.position;
-                let max_position = start + token.position - first_token.position + slop;
-                let index = positions.partition_point(|&position| position < min_position);
-                positions.get(index).copied().filter(|&position| position <= max_position)
+                find_position(
+                    token.set_index,
+                    min_position,
+                    start + token.position - first_token.position + slop,
+                )
             };
-            self.tokens.array_windows().try_fold(start, find_next).is_some()
+            let Some(end) = self.tokens.array_windows().try_fold(start, find_next) else { return false };
+            // Each outer stop word needs a word of the same string.
+            let min_position = start.saturating_sub(first_token.position);
+            let max_position = end + self.word_count - 1 - last_token.position;
+            self.boundary_set_index
+                .is_none_or(|index| find_position(index, min_position, max_position).is_none())
         })
     }
 }

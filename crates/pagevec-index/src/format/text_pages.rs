@@ -2,9 +2,10 @@
 //!
 //! The names of fields are the stored format: see `docs/internals/format.md`.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
-use pagevec_text::{IndexHeader, Pattern, TextIndex, build_index};
+use pagevec_text::{AnalyzerOptions, IndexHeader, Pattern, TextIndex, build_index};
 use pagevec_vector::PodVec;
 use serde::{Deserialize, Serialize};
 
@@ -156,6 +157,12 @@ pub(super) struct TextSection {
     separators: Vec<Key<'static>>,
 }
 
+/// Returns the field of the sections with the inverted index of the attribute `name`. It differs for each revision, so
+/// that the directory shows which one a segment has. No attribute's name starts with `$`.
+pub(super) fn format_index_field(name: &str, options: AnalyzerOptions) -> Cow<'_, str> {
+    if options.revision == 0 { name.into() } else { format!("${}:{name}", options.revision).into() }
+}
+
 /// Builds `indexes` for the `rows` of one segment.
 pub(super) fn encode_text_sections<'a>(
     indexes: &TextIndexes,
@@ -167,10 +174,11 @@ pub(super) fn encode_text_sections<'a>(
         if index_set.has_strings {
             sections.push(encode_strings(name, row_strings.clone()));
         }
-        let mut push_section = |kind, frames| {
-            sections.push(TextSection { kind, field: name.clone(), frames, separators: Vec::new() });
-        };
         let Some(options) = index_set.tokens else { continue };
+        let mut push_section = |kind, frames| {
+            let field = format_index_field(name, options).into_owned();
+            sections.push(TextSection { kind, field, frames, separators: Vec::new() });
+        };
         if row_strings.clone().flatten().next().is_none() {
             push_section(SectionKind::Terms, Vec::new());
             continue;

@@ -1,10 +1,11 @@
 //! Names the pages that text conditions need in one segment, and evaluates the conditions on them.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use pagevec_text::{PostingsSource, TextIndex};
 
-use super::text_pages::{PostingsPage, TermsPage, TextPage};
+use super::text_pages::{PostingsPage, TermsPage, TextPage, format_index_field};
 use super::{Extent, FormatError, PageList, SectionKind, Segment, SegmentData};
 use crate::rows::{Key, RowMask, TextCondition, TextMatcher};
 use crate::{Filter, TextIndexes};
@@ -48,6 +49,11 @@ impl TextCondition {
     fn get_section_kind(&self) -> SectionKind {
         if self.is_pattern() { SectionKind::Strings } else { SectionKind::Terms }
     }
+
+    fn get_section_field(&self) -> Cow<'_, str> {
+        let name = &self.attribute;
+        self.get_analyzer().map_or(name.into(), |options| format_index_field(name, options))
+    }
 }
 
 /// Sorts `extents`, and removes duplicates.
@@ -62,8 +68,9 @@ impl Segment {
     pub fn has_text_indexes(&self, indexes: &TextIndexes) -> bool {
         self.get_row_count() == 0
             || indexes.iter().all(|(name, set)| {
-                (set.tokens.is_none() || self.sections.has_section(SectionKind::Terms, name))
-                    && (!set.has_strings || self.sections.has_section(SectionKind::Strings, name))
+                set.tokens.is_none_or(|options| {
+                    self.sections.has_section(SectionKind::Terms, &format_index_field(name, options))
+                }) && (!set.has_strings || self.sections.has_section(SectionKind::Strings, name))
             })
     }
 
@@ -71,8 +78,9 @@ impl Segment {
     pub(super) fn list_terms_pages(&self, filter: &Filter) -> Vec<Extent> {
         let conditions =
             filter.list_text_conditions().into_iter().filter(|condition| !condition.is_pattern());
-        let sections = conditions
-            .filter_map(|condition| self.sections.find_pages(SectionKind::Terms, &condition.attribute));
+        let sections = conditions.filter_map(|condition| {
+            self.sections.find_pages(SectionKind::Terms, &condition.get_section_field())
+        });
         deduplicate_extents(sections.flat_map(PageList::list_extents).collect())
     }
 
@@ -99,10 +107,11 @@ impl SegmentData {
         self.pages.iter().filter_map(|page| page.get_text())
     }
 
-    /// Returns `None` if the segment has no inverted index of the attribute `name`, or an empty one.
-    pub(crate) fn open_text_index(&self, name: &str) -> Result<Option<LoadedTextIndex<'_>>, FormatError> {
+    /// Returns `None` if the segment has no inverted index for `condition`, or an empty one.
+    fn open_text_index(&self, condition: &TextCondition) -> Result<Option<LoadedTextIndex<'_>>, FormatError> {
+        let (name, field) = (&condition.attribute, condition.get_section_field());
         let find_extent =
-            |kind| self.segment.sections.find_pages(kind, name).map(|pages| pages.get_extent(0));
+            |kind| self.segment.sections.find_pages(kind, &field).map(|pages| pages.get_extent(0));
         let Some(extent) = find_extent(SectionKind::Terms) else { return Ok(None) };
         let terms = self.list_text_pages().find_map(|page| match page {
             TextPage::Terms(page) if page.extent == extent => Some(page),
@@ -110,6 +119,12 @@ impl SegmentData {
         });
         let terms = terms
             .ok_or_else(|| FormatError::new(&extent, format!("the terms of {name:?} are not loaded")))?;
+        if Some(terms.index.get_options()) != condition.get_analyzer() {
+            return Err(FormatError::new(
+                &extent,
+                format!("the terms of {name:?} are those of another analyzer"),
+            ));
+        }
         Ok(Some(LoadedTextIndex { terms, postings_section: find_extent(SectionKind::Postings), data: self }))
     }
 
@@ -119,7 +134,7 @@ impl SegmentData {
         for condition in filter.list_text_conditions().into_iter().filter(|condition| !condition.is_pattern())
         {
             if let TextMatcher::Tokens(query) = self.compile_condition(condition)?
-                && let Some(loaded) = self.open_text_index(&condition.attribute)?
+                && let Some(loaded) = self.open_text_index(condition)?
             {
                 extents.extend(loaded.locate_ranges(loaded.read_index(|index| index.list_ranges(query))?));
             }
@@ -140,7 +155,7 @@ impl SegmentData {
         let name = &condition.attribute;
         if condition.is_backfilled
             && self.segment.get_row_count() > 0
-            && !sections.has_section(condition.get_section_kind(), name)
+            && !sections.has_section(condition.get_section_kind(), &condition.get_section_field())
         {
             return Err(FormatError::new(page, format!("the segment has no text index of {name:?}")));
         }
@@ -153,7 +168,7 @@ impl SegmentData {
         condition: &TextCondition,
     ) -> Result<Option<LoadedTextIndex<'_>>, FormatError> {
         self.check_backfill(condition)?;
-        self.open_text_index(&condition.attribute)
+        self.open_text_index(condition)
     }
 
     /// Returns the rows of `candidates` whose stored value satisfies `condition`, which is no pattern.

@@ -5,8 +5,8 @@ use serde_json::{Map, Value as Json, json};
 use super::datetime::format_datetime;
 use super::limits::MAX_FILTER_DEPTH;
 use super::{
-    AttributeSchema, Filter, ID_FIELD, InvalidInput, Operator, RowId, Schema, SchemaUpdate, TextCondition,
-    TextOptions, VECTOR_FIELD, Value, abbreviate_text, ensure_input,
+    AttributeSchema, DisabledOption, Filter, ID_FIELD, InvalidInput, Operator, RowId, Schema, SchemaUpdate,
+    TextCondition, TextOptions, VECTOR_FIELD, Value, abbreviate_text, ensure_input,
 };
 
 fn describe_mismatch(expected: &str, actual: &Json) -> InvalidInput {
@@ -144,8 +144,7 @@ impl SchemaUpdate {
                 ("ann", Json::Bool(true)) if name == VECTOR_FIELD => {}
                 ("full_text_search" | "regex" | "glob" | "fuzzy", Json::Bool(false)) => {}
                 ("full_text_search", _) if is_attribute => {
-                    text.full_text_search =
-                        TextOptions::parse_analyzer(value).map_err(|error| error.with_context(option))?;
+                    text.parse_analyzer(value).map_err(|error| error.with_context(option))?;
                 }
                 ("partition_key", &Json::Bool(enabled)) if is_attribute => is_partition_key = enabled,
                 ("glob", Json::Bool(true)) if is_attribute => text.glob = true,
@@ -174,6 +173,8 @@ impl SchemaUpdate {
                     text,
                 };
                 self.attributes.insert(name.to_owned(), attribute);
+                self.disabled_options
+                    .extend(DisabledOption::list_declared(entry).map(|option| (name.to_owned(), option)));
             }
         }
         Ok(())

@@ -7,6 +7,7 @@ mod columns;
 mod condition;
 mod content_digest;
 mod datetime;
+mod disabled_options;
 mod filter;
 mod id;
 mod id_digest;
@@ -33,6 +34,7 @@ pub(crate) use columns::{
 };
 pub use condition::{Condition, WriteConditions};
 pub use content_digest::ContentDigest;
+pub use disabled_options::DisabledOption;
 pub use filter::{Filter, IdSet, Operator, ResolvedFilter, RewriteCache, RowMatcher, TextCondition};
 pub(crate) use filter::{IdCondition, PagedKeys, PatchedMatches, Test, TextMatcher};
 pub use id::{IdType, RowId};

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::batch::check_dimension;
 use super::limits::{MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_NAME_BYTES, MAX_VECTOR_NORM, MIN_COSINE_VECTOR_NORM};
 use super::{
-    AttributeType, ID_FIELD, IdType, InvalidInput, Metric, ScalarType, TextOptions, VECTOR_FIELD,
-    abbreviate_text, ensure_input,
+    AttributeType, DisabledOption, ID_FIELD, IdType, InvalidInput, Metric, ScalarType, TextOptions,
+    VECTOR_FIELD, abbreviate_text, ensure_input,
 };
 
 /// The types of a namespace. Attributes can be added, made unfilterable and given text indexes;
@@ -43,6 +43,9 @@ pub struct SchemaUpdate {
     pub dimension: Option<usize>,
     pub id_type: Option<IdType>,
     pub attributes: BTreeMap<String, AttributeSchema>,
+    /// Each with the name of its attribute. They are only checked, and never stored.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disabled_options: Vec<(String, DisabledOption)>,
 }
 
 impl<T: Into<AttributeType>> From<T> for AttributeSchema {
@@ -59,7 +62,13 @@ impl<T: Into<AttributeType>> From<T> for AttributeSchema {
 impl From<Schema> for SchemaUpdate {
     fn from(schema: Schema) -> Self {
         let Schema { dimension, metric, id_type, attributes } = schema;
-        Self { metric: Some(metric), dimension: Some(dimension), id_type: Some(id_type), attributes }
+        Self {
+            metric: Some(metric),
+            dimension: Some(dimension),
+            id_type: Some(id_type),
+            attributes,
+            ..Self::default()
+        }
     }
 }
 
@@ -167,6 +176,7 @@ impl Schema {
             "id has type {id_type}, but the namespace has {} ids",
             self.id_type
         );
+        update.check_disabled_options(self)?;
         update.attributes.iter().try_for_each(|(name, &declared)| self.declare_attribute(name, declared))?;
         self.check_partition_key()
     }
@@ -211,6 +221,7 @@ impl Schema {
             "attribute {name:?} exceeds the limit of {MAX_ATTRIBUTE_COUNT} attributes per namespace"
         );
         declared.filterable &= !std::mem::take(&mut declared.text.has_default_filterable);
+        declared.text.has_default_revision = false;
         self.attributes.insert(name.to_owned(), declared);
         Ok(())
     }

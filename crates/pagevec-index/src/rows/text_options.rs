@@ -4,13 +4,14 @@
 
 use std::collections::BTreeMap;
 
-use pagevec_text::{AnalyzerOptions, BM25_B, BM25_K1};
+use pagevec_text::{AnalyzerOptions, BM25_B, BM25_K1, LATEST_ANALYZER_REVISION};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value as Json, json};
+use serde_json::{Map, Value as Json, json};
 
-use super::{AttributeSchema, InvalidInput, Schema, Value, abbreviate_text, ensure_input};
+use super::{AttributeSchema, InvalidInput, Schema, SchemaUpdate, Value, abbreviate_text, ensure_input};
 
-/// The text options of one attribute. They can be enabled, but never disabled or changed.
+/// The text options of one attribute. They can be enabled, but never disabled. Only the analyzer's revision can change,
+/// and only upwards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TextOptions {
     pub full_text_search: Option<AnalyzerOptions>,
@@ -21,6 +22,9 @@ pub struct TextOptions {
     pub backfilled: TextIndexSet,
     /// Set in a declaration without `filterable`, which makes only a new attribute unfilterable.
     pub has_default_filterable: bool,
+    /// Set in a declaration of `full_text_search` without `revision`. An existing index then keeps its revision.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_default_revision: bool,
 }
 
 /// Some of the text indexes of one attribute.
@@ -48,7 +52,8 @@ impl TextIndexSet {
         /// Random words of 7 characters take 7.4, and prose far less. See `journal/text-indexes.md`.
         const TOKENS_FACTOR: u64 = 8;
         const STRINGS_FACTOR: u64 = 1;
-        TOKENS_FACTOR * u64::from(self.tokens.is_some()) + STRINGS_FACTOR * u64::from(self.has_strings)
+        let terms_per_word = self.tokens.map_or(0, |options| 1 + u64::from(options.has_unstemmed_terms()));
+        TOKENS_FACTOR * terms_per_word + STRINGS_FACTOR * u64::from(self.has_strings)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -64,9 +69,17 @@ impl TextIndexSet {
     }
 
     pub(super) fn insert_all(&mut self, other: Self) {
-        self.tokens = self.tokens.or(other.tokens);
+        self.tokens = choose_later_analyzer(self.tokens, other.tokens);
         self.has_strings |= other.has_strings;
     }
+}
+
+/// Returns the one with the higher revision, or `current` if they are equal.
+fn choose_later_analyzer(
+    current: Option<AnalyzerOptions>,
+    other: Option<AnalyzerOptions>,
+) -> Option<AnalyzerOptions> {
+    other.into_iter().chain(current).max_by_key(|options| options.revision)
 }
 
 /// The options of `full_text_search` that have only one valid value.
@@ -84,27 +97,32 @@ impl TextOptions {
     }
 
     /// Adds the options of `declared` to those of an existing attribute.
-    pub(super) fn enable_options(&mut self, declared: Self) -> Result<(), InvalidInput> {
+    pub(super) fn enable_options(&mut self, mut declared: Self) -> Result<(), InvalidInput> {
         if let Some((current, requested)) = self.full_text_search.zip(declared.full_text_search) {
             ensure_input!(
-                current == requested,
+                current == AnalyzerOptions { revision: current.revision, ..requested },
                 "full_text_search is {} and cannot change to {}; write the values to a new attribute",
                 json!(current),
                 json!(requested)
             );
+            if declared.has_default_revision || requested.revision < current.revision {
+                declared.full_text_search = Some(current);
+                declared.backfilled.tokens = declared.backfilled.tokens.and(Some(current));
+            }
         }
         self.backfilled.insert_all(declared.backfilled);
         self.backfilled.insert_all(declared.get_indexes().subtract(self.get_indexes()));
-        self.full_text_search = self.full_text_search.or(declared.full_text_search);
+        self.full_text_search = declared.full_text_search.or(self.full_text_search);
         self.glob |= declared.glob;
         self.regex |= declared.regex;
         Ok(())
     }
 
     /// Parses the value of `full_text_search`.
-    pub(super) fn parse_analyzer(json: &Json) -> Result<Option<AnalyzerOptions>, InvalidInput> {
+    pub(super) fn parse_analyzer(&mut self, json: &Json) -> Result<(), InvalidInput> {
         let mut fields = match json {
-            Json::Bool(is_enabled) => return Ok(is_enabled.then(AnalyzerOptions::default)),
+            Json::Bool(false) => return Ok(()),
+            Json::Bool(true) => Map::new(),
             Json::Object(fields) => fields.clone(),
             other => {
                 let actual = abbreviate_text(other);
@@ -112,6 +130,8 @@ impl TextOptions {
             }
         };
         fields.retain(|_, value| !value.is_null());
+        self.has_default_revision = !fields.contains_key("revision");
+        fields.entry("revision").or_insert(LATEST_ANALYZER_REVISION.into());
         for (name, expected) in list_fixed_options() {
             let Some(actual) = fields.remove(name) else { continue };
             let actual = Value::decode_rounded_float(&actual).map_or(actual, |value| value.to_json());
@@ -120,15 +140,19 @@ impl TextOptions {
         let options = AnalyzerOptions::deserialize(Json::Object(fields))
             .map_err(|error| InvalidInput::new(format!("{:.400}", error.to_string())))?;
         options.check_consistency()?;
-        Ok(Some(options))
+        self.full_text_search = Some(options);
+        Ok(())
     }
 
     /// Adds the enabled options to the schema `entry` of an attribute.
     pub(super) fn write_json(&self, entry: &mut Json) {
         if let Some(options) = self.full_text_search {
-            entry["full_text_search"] = json!(options);
+            entry["full_text_search"] = json!(AnalyzerOptions { revision: 0, ..options });
             for (name, value) in list_fixed_options() {
                 entry["full_text_search"][name] = value;
+            }
+            if !self.has_default_revision {
+                entry["full_text_search"]["revision"] = options.revision.into();
             }
         }
         for (name, is_enabled) in [("glob", self.glob), ("regex", self.regex)] {
@@ -142,6 +166,18 @@ impl TextOptions {
 impl From<pagevec_text::InvalidText> for InvalidInput {
     fn from(error: pagevec_text::InvalidText) -> Self {
         Self::new(error.to_string())
+    }
+}
+
+impl SchemaUpdate {
+    /// Reads the update as the record of an existing namespace. Records had no `revision` while only 0 existed.
+    pub fn assume_recorded_revisions(&mut self) {
+        self.disabled_options.clear();
+        for AttributeSchema { text, .. } in self.attributes.values_mut() {
+            if std::mem::take(&mut text.has_default_revision) {
+                text.full_text_search.iter_mut().for_each(|options| options.revision = 0);
+            }
+        }
     }
 }
 

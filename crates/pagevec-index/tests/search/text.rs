@@ -373,3 +373,44 @@ fn only_rows_that_precede_an_index_need_a_backfill() {
     }
     assert_eq!(create_schema(indexed.to_json()["text"].clone()).unwrap(), indexed);
 }
+
+#[test]
+fn segment_is_never_read_with_the_tokens_of_another_revision() {
+    let [old_schema, new_schema] =
+        [0, 1].map(|revision| create_indexed_schema(json!({"revision": revision})));
+    let mut rows = RowBatch::new(DIMENSION);
+    rows.push(
+        0.into(),
+        &[1.0; DIMENSION],
+        Attributes::from_iter([("text", Value::Array(["ΝΟΜΟΣ".into()].into()))]),
+    );
+    let mut index = MemoryIndex::new(Metric::EuclideanSquared, DIMENSION);
+    let options = RunOptions { text_indexes: old_schema.list_text_indexes(), ..Default::default() };
+    index.add_run(&rows, &[], &options).unwrap();
+    for merged in [old_schema.merge(&new_schema), new_schema.merge(&old_schema)] {
+        let merged = merged.unwrap();
+        assert_eq!(merged.list_text_indexes()["text"], new_schema.list_text_indexes()["text"]);
+        let filter = conform_filter(&merged, &json!(["Not", ["text", "ContainsAllTokens", "νομος"]])).ok();
+        let error = index.select(&SelectQuery { filter, mode: SelectMode::Count }).unwrap_err();
+        assert!(error.to_string().contains("no text index"), "{error}");
+    }
+}
+
+#[test]
+fn stored_filter_of_release_0_3_0_keeps_its_meaning() {
+    let analyzer = json!({"language": "english", "stemming": true});
+    let decode_filter = |operator: Json, operand: &str, index: Json| -> Filter {
+        let condition = json!({"attribute": "text", "operator": operator, "operand": operand, "index": index, "is_backfilled": false});
+        serde_json::from_value(json!({"Text": condition})).unwrap()
+    };
+    let prefix = json!({"Tokens": {"All": {"last_as_prefix": true}}});
+    for (filter, text) in [
+        (decode_filter(prefix, "party", json!({"tokens": analyzer, "has_strings": false})), "partial"),
+        (decode_filter(json!({"Pattern": "Glob"}), r"a[/\]b", json!({"has_strings": true})), r"a\b"),
+    ] {
+        assert!(
+            filter.matches(&0.into(), &Attributes::from_iter([("text", Value::from(text))])),
+            "{filter:?}"
+        );
+    }
+}

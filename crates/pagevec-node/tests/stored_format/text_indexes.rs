@@ -112,3 +112,31 @@ async fn stored_text_indexes_are_read_and_compacted() {
     assert!(manifest.runs.iter().all(|run| run.id != stored_manifest.runs[0].id));
     check_text_filters(&node).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn stored_attribute_keeps_revision_0_until_it_is_indexed_again() {
+    let deployment = Deployment::load_directory(DIRECTORY_NAME, "").await;
+    let (node, scope) = (deployment.start_query_node().await, Scope::anonymous(FIXTURE.name));
+    let count_prefix_rows = async || {
+        let filter =
+            Filter::from_json(&json!(["body", "ContainsAllTokens", "payments", {"last_as_prefix": true}]));
+        let request = LookupRequest { filter: filter.ok(), limit: 1000, ..LookupRequest::default() };
+        node.lookup(&scope, request).await.map(|outcome| outcome.rows.len())
+    };
+    let has_feature = async || {
+        read_state(&deployment.store, FIXTURE.name).await.0.features.reader.contains("analyzer_revisions")
+    };
+    node.write(&scope, create_request(10..12, create_indexed_title_options())).await.unwrap();
+    assert!(count_prefix_rows().await.unwrap_err().message.contains("revision 0"));
+    assert!(!has_feature().await);
+
+    let analyzer = json!({"stemming": true, "remove_stopwords": true, "ascii_folding": true, "revision": 1});
+    let schema = SchemaUpdate::from_json(&json!({"body": {"type": "string", "full_text_search": analyzer}}));
+    node.write(&scope, WriteRequest { schema: schema.unwrap(), ..WriteRequest::default() }).await.unwrap();
+    assert!(has_feature().await);
+    assert!(count_prefix_rows().await.unwrap_err().message.contains("incomplete"));
+    deployment.start_indexer(FIXTURE).await;
+    wait_until_settled(&node, FIXTURE.name).await;
+    assert_eq!(count_prefix_rows().await.unwrap(), ROW_COUNT.div_ceil(3) as usize - 1);
+    check_text_filters(&node).await;
+}

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagevec_catalog::LogEntry;
+use pagevec_catalog::{ANALYZER_REVISIONS_FEATURE, LogEntry};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Schema, WriteRequest};
+use pagevec_index::{Filter, Schema, WriteRequest};
 
 use super::changed_rows::ChangedRows;
 use super::delete_matcher::count_disjoint_rows;
@@ -17,7 +17,9 @@ use super::operation::{Control, Operation, adopt_schema};
 use super::pending_rows::check_pending_range_delete;
 use super::pending_schema::conform_write;
 use crate::limits::Limits;
-use crate::state::{Head, check_finished_restore, create_missing_namespace_error};
+use crate::state::{
+    Head, JobKind, check_finished_restore, create_missing_namespace_error, list_committed_imports,
+};
 
 /// The inputs of one swap.
 pub struct Group {
@@ -45,6 +47,18 @@ pub struct Proposal {
     pub admissions: Vec<Result<Evaluation, Exclusion>>,
     /// See [`ChangedRows::has_corrections`].
     pub has_corrections: bool,
+}
+
+/// Returns whether the schema of `head` or of one of its imports has an analyzer revision above 0.
+fn has_revised_analyzer(head: &Head) -> bool {
+    let imports = head
+        .jobs
+        .iter()
+        .filter_map(|job| if let JobKind::Import(import) = &job.kind { Some(import) } else { None });
+    let schemas = head.schema.iter().chain(imports.clone().flat_map(|import| &import.schema));
+    let declarations = imports.map(|import| &import.declaration.attributes);
+    (schemas.map(|schema| &schema.attributes).chain(declarations).flatten())
+        .any(|(_, attribute)| attribute.text.full_text_search.is_some_and(|options| options.revision > 0))
 }
 
 impl Group {
@@ -77,6 +91,9 @@ impl Group {
                 }
             });
             admissions.push(admission.map(|write| writes.push(write)));
+        }
+        if has_revised_analyzer(&head) {
+            head.features.reader.insert(ANALYZER_REVISIONS_FEATURE.to_owned());
         }
         // A deleted namespace has no log, although it records attempts.
         head.log_only_until_ms = head.log_only_until_ms.filter(|_| head.schema.is_some());
@@ -138,6 +155,12 @@ impl Group {
             targets.restrict_request(&mut request);
         }
         self.check_log_capacity(head, bound_index_bytes(&request))?;
+        // The log stores the filter for those imports.
+        if request.delete_filter.as_ref().is_some_and(Filter::has_glob_escape)
+            && list_committed_imports(head).next().is_some()
+        {
+            head.features.reader.insert(ANALYZER_REVISIONS_FEATURE.to_owned());
+        }
         self.record_write(head, schema);
         head.is_provisional &= request.upserts.is_empty() && request.schema == Default::default();
         Ok(AcceptedWrite { request, evaluation })

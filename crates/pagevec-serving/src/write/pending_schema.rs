@@ -35,6 +35,13 @@ fn reserve_types(current: &Schema, future: &Schema, request: &WriteRequest) -> S
             // No visible row has the attribute, so its text options are those of a new one, and need no backfill.
             let mut text =
                 request.schema.attributes.get(name).map(|declared| declared.text).unwrap_or_default();
+            if let Some((options, imported)) =
+                text.full_text_search.as_mut().zip(pending.text.full_text_search)
+                && text.has_default_revision
+            {
+                options.revision = imported.revision;
+            }
+            text.has_default_revision = false;
             let is_unfilterable = std::mem::take(&mut text.has_default_filterable) && !pending.filterable;
             AttributeSchema { filterable: !is_unfilterable, text, ..pending.attribute_type.into() }
         });
@@ -111,9 +118,9 @@ pub fn conform_write(head: &Head, request: &mut WriteRequest) -> Result<Schema> 
     // The filter also applies to imported rows, which have no column for an unfilterable attribute.
     if let Some(filter) = &mut request.delete_filter {
         future.conform_filter(filter).map_err(|error| error.with_context("in a committed import"))?;
-        check_imported_text_indexes(head, filter)?;
         // The visible rows need no backfill for the sake of an import.
         reserved.conform_filter(filter)?;
+        check_imported_text_indexes(head, filter)?;
     }
     Ok(schema)
 }
@@ -126,7 +133,7 @@ fn check_imported_text_indexes(head: &Head, filter: &Filter) -> Result<()> {
                 find_import(head, job_id)?.schema.as_ref().and_then(|schema| schema.attributes.get(&name));
             if imported.is_some_and(|attribute| !required.subtract(attribute.text.get_indexes()).is_empty()) {
                 let message = format!(
-                    "import {job_id} was uploaded before attribute {name:?} had the text index that delete_by_filter \
+                    "import {job_id} was uploaded without the text index of attribute {name:?} that delete_by_filter \
                      needs; the write is accepted once that import is published and indexed, or cancelled"
                 );
                 return Err(Error::new(ErrorCode::WriteBacklog, message));

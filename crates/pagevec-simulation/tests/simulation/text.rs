@@ -1,6 +1,6 @@
 //! Text indexes that are enabled late, and the erasure of their terms. The random seeds cover the filters.
 
-use pagevec_catalog::TEXT_INDEXES_FEATURE;
+use pagevec_catalog::{ANALYZER_REVISIONS_FEATURE, TEXT_INDEXES_FEATURE};
 use pagevec_index::{SearchRequest, WriteRequest};
 use pagevec_node::{ErrorCode, Result};
 use pagevec_simulation::{LabelMode, Patch, Query, Topology, run_scenario, set_label_mode};
@@ -67,6 +67,7 @@ fn existing_attribute_is_refused_until_its_runs_overlays_and_log_are_indexed() {
         read_all_groups(&simulation).await.unwrap();
         let head = simulation.get_head(NAME);
         assert!(head.features.reader.contains(TEXT_INDEXES_FEATURE));
+        assert!(head.features.reader.contains(ANALYZER_REVISIONS_FEATURE));
         assert!(head.schema.unwrap().attributes["label"].filterable);
     });
 }

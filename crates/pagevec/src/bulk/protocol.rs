@@ -37,14 +37,22 @@ impl WireSchema {
         })
     }
 
-    /// Parses a schema that a node has reported, which is complete.
+    /// Parses a schema that a node of any release has reported.
+    pub fn parse_record(&self) -> Result<SchemaUpdate, InvalidInput> {
+        let mut update = self.parse_update()?;
+        update.assume_recorded_revisions();
+        Ok(update)
+    }
+
+    /// Like [`Self::parse_record`], for a complete schema.
     pub fn parse_schema(&self) -> Result<Schema, InvalidInput> {
-        match self.parse_update()? {
+        match self.parse_record()? {
             SchemaUpdate {
                 metric: Some(metric),
                 dimension: Some(dimension),
                 id_type: Some(id_type),
                 attributes,
+                ..
             } => Ok(Schema { dimension, metric, id_type, attributes }),
             _ => Err(InvalidInput::new("the schema lacks the metric, the vector type or the id type")),
         }
@@ -191,5 +199,25 @@ pub fn decode_digests(body: &[u8]) -> Result<Vec<RowDigest>, InvalidInput> {
             Ok(bytemuck::pod_collect_to_vec(bytes))
         }
         _ => Err(InvalidInput::new(format!("checksum mismatch in row digests of {} bytes", body.len()))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn recorded_schema_keeps_its_analyzer_revision() {
+        for (analyzer, expected) in [(json!({"tokenizer": "word_v4"}), 0), (json!({"revision": 1}), 1)] {
+            let text = json!({"type": "string", "full_text_search": analyzer});
+            let schema = Some(json!({"id": "uint", "vector": "[2]f32", "text": text}));
+            let record = WireSchema { distance_metric: Some("cosine_distance".into()), schema };
+            let declaration = WireSchema::new(&record.parse_schema().unwrap()).parse_update().unwrap();
+            let created =
+                WriteRequest { schema: declaration, ..WriteRequest::default() }.conform(None).unwrap();
+            assert_eq!(created.attributes["text"].text.full_text_search.unwrap().revision, expected);
+        }
     }
 }

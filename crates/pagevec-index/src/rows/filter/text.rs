@@ -4,7 +4,9 @@
 
 use std::sync::{Arc, OnceLock};
 
-use pagevec_text::{InvalidText, Pattern, PatternSyntax, TokenOperator, TokenQuery};
+use pagevec_text::{
+    AnalyzerOptions, InvalidText, MAX_OPERAND_BYTES, Pattern, PatternSyntax, TokenOperator, TokenQuery,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
@@ -24,6 +26,9 @@ pub struct TextCondition {
     index: TextIndexSet,
     /// Whether a segment without `index` may have values.
     pub(crate) is_backfilled: bool,
+    /// Whether a backslash escapes within a class of a glob. It does not in a filter that release 0.3.0 has stored.
+    #[serde(default)]
+    has_class_escapes: bool,
     #[serde(skip)]
     matcher: OnceLock<Result<Arc<TextMatcher>, InvalidText>>,
 }
@@ -51,6 +56,7 @@ impl PartialEq for TextCondition {
             && self.operand == other.operand
             && self.index == other.index
             && self.is_backfilled == other.is_backfilled
+            && self.has_class_escapes == other.has_class_escapes
     }
 }
 
@@ -123,12 +129,18 @@ impl TextCondition {
         let Some(operand) = operand.as_str() else {
             return Err(InvalidInput::new(format!("expected a string, got {}", abbreviate_text(operand))));
         };
+        ensure_input!(
+            operand.len() <= MAX_OPERAND_BYTES,
+            "the operand has {} bytes, the limit is {MAX_OPERAND_BYTES}",
+            operand.len()
+        );
         Ok(Self {
             attribute: attribute.to_owned(),
             operator,
             operand: operand.to_owned(),
             index: TextIndexSet::default(),
             is_backfilled: false,
+            has_class_escapes: true,
             matcher: OnceLock::new(),
         })
     }
@@ -157,7 +169,15 @@ impl TextCondition {
         if self.index != index || self.is_backfilled != is_backfilled {
             *self = Arc::new(Self { index, is_backfilled, matcher: OnceLock::new(), ..Self::clone(self) });
         }
-        Ok(self.get_matcher().map(drop)?)
+        match self.get_matcher()? {
+            TextMatcher::Tokens(query) => Ok(query.check_exactness()?),
+            TextMatcher::Pattern(_) => Ok(()),
+        }
+    }
+
+    /// Returns the analyzer of the conformed condition, unless it is a pattern.
+    pub(crate) fn get_analyzer(&self) -> Option<AnalyzerOptions> {
+        self.index.tokens
     }
 
     pub(super) fn get_operator_name(&self) -> &'static str {
@@ -187,7 +207,9 @@ impl TextCondition {
                 TokenQuery::for_ranking(self.index.tokens.unwrap_or_default(), last_as_prefix, &self.operand)
                     .map(TextMatcher::Tokens)
             }
-            TextOperator::Pattern(syntax) => Pattern::new(syntax, &self.operand).map(TextMatcher::Pattern),
+            TextOperator::Pattern(syntax) => {
+                Pattern::new(syntax, &self.operand, self.has_class_escapes).map(TextMatcher::Pattern)
+            }
         };
         self.matcher.get_or_init(|| compile_operand().map(Arc::new)).as_deref().map_err(Clone::clone)
     }
@@ -239,6 +261,14 @@ impl Filter {
     /// Returns whether the evaluation loads strings.
     pub fn has_pattern(&self) -> bool {
         self.list_text_conditions().into_iter().any(TextCondition::is_pattern)
+    }
+
+    /// Returns whether a glob has a backslash, which release 0.3.0 can read differently.
+    pub fn has_glob_escape(&self) -> bool {
+        self.list_text_conditions().into_iter().any(|condition| {
+            matches!(condition.operator, TextOperator::Pattern(syntax) if syntax != PatternSyntax::Regex)
+                && condition.operand.contains('\\')
+        })
     }
 
     /// Returns the indexes that the conformed filter reads.

@@ -86,7 +86,7 @@ fn create_layout(footer: &ArrowReaderMetadata, options: &ReadOptions) -> anyhow:
     let original_fields = original
         .map_or(Vec::new(), |table| table.fields.iter().flat_map(|field| list_leaf_fields(field)).collect());
     let exported = match find_metadata(metadata, PARQUET_SCHEMA_KEY) {
-        Some(json) => serde_json::from_str::<WireSchema>(json)?.parse_update()?,
+        Some(json) => serde_json::from_str::<WireSchema>(json)?.parse_record()?,
         None => SchemaUpdate::default(),
     };
     let mut layout = TableLayout::new(

@@ -92,7 +92,7 @@ impl TableLayout {
             leaf_count: 0,
             columns: Vec::new(),
             options: options.clone(),
-            schema: SchemaUpdate { attributes: Default::default(), id_type: None, ..exported },
+            schema: SchemaUpdate { attributes: Default::default(), id_type: None, ..exported.clone() },
             exported,
         };
         layout.add_fields(fields, "", &[], ColumnRole::Attribute)?;

@@ -1,0 +1,74 @@
+//! The terms of one value, which conditions are evaluated on where the value has no index.
+
+use std::ops::Range;
+
+use crate::AnalyzerOptions;
+use crate::analyzer::{Analyzer, STRING_POSITION_GAP};
+
+/// One occurrence of a term.
+#[derive(Debug)]
+struct Occurrence {
+    /// A range of [`AnalyzedText::characters`].
+    term_range: Range<usize>,
+    position: u32,
+}
+
+/// A value that is tokenized once for any number of conditions. It has the terms and positions that an index would.
+#[derive(Debug)]
+pub struct AnalyzedText {
+    pub(crate) options: AnalyzerOptions,
+    pub(crate) token_count: u32,
+    characters: String,
+    /// Sorted by term and position.
+    occurrences: Vec<Occurrence>,
+}
+
+impl AnalyzedText {
+    /// Analyzes the `strings` of one value.
+    pub fn new<'a>(options: AnalyzerOptions, strings: impl IntoIterator<Item = &'a str>) -> Self {
+        Self::with_selected_terms(options, strings, |_| true)
+    }
+
+    /// Omits the terms that fail `is_selected`.
+    pub(crate) fn with_selected_terms<'a>(
+        options: AnalyzerOptions,
+        strings: impl IntoIterator<Item = &'a str>,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> Self {
+        let mut analyzer = Analyzer::new(options);
+        let (mut characters, mut occurrences) = (String::new(), Vec::new());
+        let (mut token_count, mut end_position) = (0, 0);
+        for text in strings {
+            let start_position = end_position;
+            token_count += analyzer.visit_terms(text, |term, offset| {
+                let position = start_position + offset;
+                end_position = end_position.max(position + STRING_POSITION_GAP);
+                if is_selected(term) {
+                    let term_range = characters.len()..characters.len() + term.len();
+                    occurrences.push(Occurrence { term_range, position });
+                    characters.push_str(term);
+                }
+            });
+        }
+        occurrences.sort_unstable_by_key(|occurrence| {
+            (&characters.as_bytes()[occurrence.term_range.clone()], occurrence.position)
+        });
+        Self { options, token_count, characters, occurrences }
+    }
+
+    /// Returns the occurrences whose term is at least `min_term`, in order.
+    fn list_occurrences(&self, min_term: &str) -> impl Iterator<Item = (&str, u32)> {
+        let get_term = |occurrence: &Occurrence| &self.characters[occurrence.term_range.clone()];
+        let start = self.occurrences.partition_point(|occurrence| get_term(occurrence) < min_term);
+        self.occurrences[start..].iter().map(move |occurrence| (get_term(occurrence), occurrence.position))
+    }
+
+    /// Returns the ascending positions of `term`.
+    pub(crate) fn list_positions(&self, term: &str) -> impl Iterator<Item = u32> {
+        self.list_occurrences(term).map_while(move |(other, position)| (other == term).then_some(position))
+    }
+
+    pub(crate) fn has_prefix(&self, prefix: &str) -> bool {
+        self.list_occurrences(prefix).next().is_some_and(|(term, _)| term.starts_with(prefix))
+    }
+}
