@@ -12,7 +12,7 @@ another resume key, so that following it undid later deletes.
 size. A list of single files still selects a subset. Before a refusal, the command looks for a committed import of the same files. If
 there is one, the message says so, and advises against importing them again.
 
-**Limit.** A copy that drops the empty `_spark_metadata/` cannot be told from batch output.
+**Limit.** A copy that drops the empty `_spark_metadata/` has [its own check](copied-spark-stream.md).
 
 **Cost.** One request for each refusal.
 

@@ -95,6 +95,12 @@ impl InputFile {
         }
     }
 
+    /// Returns whether another content can have had the same size and `revision`, as after `cp -p` or `tar`.
+    pub fn may_have_preserved_time(&self) -> bool {
+        matches!(self.content, Content::Local(ChangeStamp { revision: (_, seconds, nanoseconds), status_time })
+            if status_time != (seconds, nanoseconds))
+    }
+
     pub fn has_extension(&self) -> bool {
         std::path::Path::new(&*self.name).extension().is_some()
     }

@@ -4,6 +4,7 @@ mod abandoned_jobs;
 mod backups;
 mod equal_commands;
 mod faults;
+mod input_identity;
 mod listings;
 mod multiple_nodes;
 mod proxy;

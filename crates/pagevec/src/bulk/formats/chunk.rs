@@ -19,6 +19,7 @@ pub struct Chunk {
     pub padded_cells: Vec<(usize, String)>,
     /// Whether the delimiter is that of locales in which `1.500` is an integer.
     pub may_have_decimal_comma: bool,
+    pub first_empty_record: Option<EmptyRecord>,
     pub locations: RowLocations,
     /// The columns of these rows, including the excluded ones.
     pub column_names: ColumnNames,
@@ -26,6 +27,14 @@ pub struct Chunk {
     pub schema: SchemaUpdate,
     /// The share of the file's size that the chunk accounts for, for the progress bar.
     pub input_bytes: u64,
+}
+
+/// A CSV record without any value. It is a blank line of a spreadsheet, or a row whose vector is missing.
+#[derive(Clone, Copy)]
+pub struct EmptyRecord {
+    pub line_number: u64,
+    /// The number of rows of its chunk before it.
+    pub preceding_row_count: usize,
 }
 
 /// Where the rows of a chunk are in their file.

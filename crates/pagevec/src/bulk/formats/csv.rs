@@ -1,20 +1,21 @@
 //! CSV, TSV and Concordance load files, with a header and the vector as the text of one cell.
 
-use std::io::{BufRead, Chain, Read, Take};
+use std::io::{Read, Take};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder};
 use pagevec_index::{Attributes, ID_FIELD, RowId, Value};
 
+use super::line_ending::{END_RECORD, LastCell, TerminatedText};
 use super::quote_scanner::{Dialect, QuoteScanner, strip_quote_marker};
 use super::separators::Separators;
 use super::spark::is_spark_file;
-use super::text::{MAX_ROW_TEXT_BYTES, TextFile};
+use super::text::{MAX_ROW_TEXT_BYTES, TextFile, get_excerpt};
 use super::text_values::parse_vector_text;
 use super::{
-    CellSpaces, Chunk, ChunkTask, ChunkTasks, ColumnNames, ColumnRole, FileHeader, PANDAS_INDEX_COLUMN,
-    ReadOptions, RowLocations,
+    CellSpaces, Chunk, ChunkTask, ChunkTasks, ColumnNames, ColumnRole, EmptyRecord, FileHeader,
+    PANDAS_INDEX_COLUMN, ReadOptions, RowLocations,
 };
 use crate::bulk::input::InputFile;
 
@@ -22,11 +23,8 @@ use crate::bulk::input::InputFile;
 const DELIMITERS: &[char] = &[',', ';', '|', '\t'];
 const CONCORDANCE_DELIMITER: char = '\u{14}';
 const CONCORDANCE_QUOTE: char = 'þ';
-/// A record that is appended to the text, and is not UTF-8. The parser ends an open quote silently at the end of its
-/// input, which would turn all later rows into one cell. Such a cell also takes in this record.
-const END_RECORD: &[u8] = b"\n\xff";
-const CRLF_END_RECORD: &[u8] = b"\r\n\xff";
-const QUOTING_HINT: &str = "if the file does not quote its cells, pass --no-quoting";
+const QUOTING_HINT: &str =
+    "if the file does not quote its cells, pass --no-quoting, or --quote for another character";
 const ESCAPE_ERROR: &str = "a quoted cell has a backslash escape as Spark writes it by default, which RFC 4180 reads \
     as text; write Parquet instead. If the file was written with the option escape set to a double quote, rename it so \
     that its name does not start with part-";
@@ -36,32 +34,56 @@ pub fn open_csv(
     options: &ReadOptions,
     chunk_bytes: usize,
 ) -> anyhow::Result<(FileHeader, ChunkTasks)> {
-    let TextFile { reader, prefix, counter } = TextFile::open(file)?;
+    let TextFile { reader, prefix, counter, is_compressed } = TextFile::open(file)?;
     let ends_with_line_feed = prefix.iter().find(|byte| b"\r\n".contains(byte)) != Some(&b'\r');
     let dialect = Dialect { detects_escapes: is_spark_file(&file.name), ..choose_dialect(&prefix, options)? };
     let separators = dialect.separators;
-    // A last line without a line break must end like the others, so that its number is right.
-    let suffix = if ends_with_line_feed { END_RECORD } else { CRLF_END_RECORD };
-    let reader = separators.substitute_bytes(reader);
-    let reader =
-        create_builder(dialect).from_reader(QuoteScanner::new(reader.chain(suffix), dialect).take(0));
-    let mut reader = RecordReader { reader, separators, ends_with_line_feed, is_done: false };
-    let Some((_, header)) = reader.read_record()? else {
-        return Ok((FileHeader::default(), Box::new(std::iter::empty())));
+    let text = TerminatedText::new(separators.substitute_bytes(reader), ends_with_line_feed);
+    let reader = create_builder(dialect).from_reader(QuoteScanner::new(text, dialect).take(0));
+    let mut reader = RecordReader {
+        reader,
+        separators,
+        ends_with_line_feed,
+        last_cell: (!is_compressed).then(LastCell::default),
+        is_done: false,
+    };
+    let (mut next_line_number, header) = loop {
+        match reader.read_record()? {
+            None => return Ok((FileHeader::default(), Box::new(std::iter::empty()))),
+            Some((_, record)) if is_empty_record(&record) => {}
+            Some((line_number, record)) => break (line_number + count_line_feeds(&record) + 1, record),
+        }
     };
     let layout = Arc::new(CsvLayout::new(&header, separators, options).context("the header line")?);
+    if let Some(cell) = &mut reader.last_cell {
+        cell.is_vector = matches!(layout.columns.last(), Some((ColumnRole::Vector, _)));
+    }
     let header = FileHeader { column_names: layout.column_names.clone(), ..FileHeader::default() };
     let mut read_chunk = move || {
-        let (mut records, mut byte_count) = (Vec::new(), 0);
+        let (mut records, mut byte_count, mut first_empty_record) = (Vec::new(), 0, None);
+        let column_count = layout.columns.len();
         while byte_count < chunk_bytes
             && let Some((line_number, record)) = reader.read_record()?
         {
-            byte_count += record.as_slice().len() + (record.len() + 1) * size_of::<(String, Value)>();
-            records.push((line_number, record));
+            let is_empty = is_empty_record(&record);
+            // The parser skips blank lines. In a file of one column, those are missing values.
+            let follows_blank_line = column_count == 1 && line_number > next_line_number;
+            if follows_blank_line || (is_empty && record.len() == column_count) {
+                let line_number = if follows_blank_line { next_line_number } else { line_number };
+                first_empty_record
+                    .get_or_insert(EmptyRecord { line_number, preceding_row_count: records.len() });
+            }
+            next_line_number = line_number + count_line_feeds(&record) + 1;
+            if !is_empty {
+                byte_count += record.as_slice().len() + (record.len() + 1) * size_of::<(String, Value)>();
+                records.push((line_number, record));
+            }
         }
         let (layout, input_bytes) = (layout.clone(), counter.take_byte_count());
-        Ok((!records.is_empty()).then(|| {
-            Box::new(move || Ok(Chunk { input_bytes, ..layout.convert_records(records)? })) as ChunkTask
+        Ok((!records.is_empty() || first_empty_record.is_some()).then(|| {
+            Box::new(move || {
+                Ok(Chunk { input_bytes, first_empty_record, ..layout.convert_records(records)? })
+            }) as ChunkTask
         }))
     };
     Ok((header, Box::new(std::iter::from_fn(move || read_chunk().transpose()))))
@@ -83,8 +105,7 @@ fn choose_dialect(prefix: &[u8], options: &ReadOptions) -> anyhow::Result<Dialec
     let text = String::from_utf8_lossy(prefix);
     let header_line = text.lines().map(str::trim).find(|line| !line.is_empty()).unwrap_or_default();
     let is_concordance = header_line.contains(CONCORDANCE_DELIMITER);
-    let default_quote =
-        if is_concordance && header_line.starts_with(CONCORDANCE_QUOTE) { CONCORDANCE_QUOTE } else { '"' };
+    let default_quote = if is_concordance && !header_line.starts_with('"') { CONCORDANCE_QUOTE } else { '"' };
     let quote = (!options.no_quoting).then(|| options.quote.unwrap_or(default_quote));
     ensure!(!quote.is_some_and(char::is_whitespace), "--quote must not be a space or a tab");
     let known_delimiter = options.delimiter.or(is_concordance.then_some(CONCORDANCE_DELIMITER));
@@ -109,54 +130,66 @@ fn choose_dialect(prefix: &[u8], options: &ReadOptions) -> anyhow::Result<Dialec
     Ok(dialects.find(has_vector_column).unwrap_or(default_dialect))
 }
 
-type TerminatedText = Chain<Box<dyn BufRead + Send>, &'static [u8]>;
-
 struct RecordReader {
     reader: csv::Reader<Take<QuoteScanner<TerminatedText>>>,
     separators: Separators,
     /// With CRLF, the parser ends a record before the line feed.
     ends_with_line_feed: bool,
+    /// `None` if the file has a checksum.
+    last_cell: Option<LastCell>,
     is_done: bool,
 }
 
 impl RecordReader {
-    /// Returns the next record that is not blank, and the number of its first line.
+    /// Returns the next record, and the number of its first line.
     fn read_record(&mut self) -> anyhow::Result<Option<(u64, ByteRecord)>> {
-        let mut record = ByteRecord::new();
-        while !self.is_done {
-            self.reader.get_mut().set_limit(MAX_ROW_TEXT_BYTES as u64);
-            self.reader.read_byte_record(&mut record).context("the file is truncated or unreadable")?;
-            if let Some(line_number) = self.reader.get_ref().get_ref().escape_line_number {
-                bail!("line {line_number}: {ESCAPE_ERROR}");
-            }
-            if let Some(line_number) = self.reader.get_ref().get_ref().invalid_line_number {
-                bail!(
-                    "line {line_number}: text follows a closing quote; write a quote within a cell twice, or, {QUOTING_HINT}"
-                );
-            }
-            let is_complete = self.reader.get_ref().limit() > 0 && !record.as_slice().ends_with(END_RECORD);
-            // The record's own position precedes the blank lines before it.
-            let line_feed_count = memchr::memchr_iter(b'\n', record.as_slice()).count() as u64
-                + u64::from(is_complete && self.ends_with_line_feed);
-            let line_number = self.reader.position().line() - line_feed_count;
-            self.is_done = record.iter().eq([&END_RECORD[1..]]);
-            ensure!(
-                is_complete,
-                "line {line_number}: a quote is not closed, or the row is longer than {MAX_ROW_TEXT_BYTES} bytes; \
-                 {QUOTING_HINT}"
-            );
-            if !self.is_done && record.iter().any(|cell| !get_content(cell).trim_ascii().is_empty()) {
-                return Ok(Some((line_number, self.separators.restore_cells(record))));
-            }
+        if self.is_done {
+            return Ok(None);
         }
-        Ok(None)
+        let mut record = ByteRecord::new();
+        self.reader.get_mut().set_limit(MAX_ROW_TEXT_BYTES as u64);
+        self.reader.read_byte_record(&mut record).context("the file is truncated or unreadable")?;
+        if let Some(line_number) = self.reader.get_ref().get_ref().escape_line_number {
+            bail!("line {line_number}: {ESCAPE_ERROR}");
+        }
+        if let Some(line_number) = self.reader.get_ref().get_ref().invalid_line_number {
+            bail!(
+                "line {line_number}: text follows a closing quote; write a quote within a cell twice, or, {QUOTING_HINT}"
+            );
+        }
+        let is_complete = self.reader.get_ref().limit() > 0 && !record.as_slice().ends_with(END_RECORD);
+        // The record's own position precedes the blank lines before it.
+        let line_feed_count = count_line_feeds(&record) + u64::from(is_complete && self.ends_with_line_feed);
+        let line_number = self.reader.position().line() - line_feed_count;
+        ensure!(
+            is_complete,
+            "line {line_number}: a quote is not closed, or the row is longer than {MAX_ROW_TEXT_BYTES} bytes; \
+             {QUOTING_HINT}"
+        );
+        self.is_done = record.iter().eq([&END_RECORD[1..]]);
+        match &mut self.last_cell {
+            Some(cell) if !self.is_done => cell.record_cell(line_number, &record, self.separators),
+            Some(cell) if self.reader.get_ref().get_ref().reader.lacks_line_break() => cell.check_closed()?,
+            _ => {}
+        }
+        Ok((!self.is_done).then(|| (line_number, self.separators.restore_cells(record))))
     }
+}
+
+fn is_empty_record(record: &ByteRecord) -> bool {
+    record.iter().all(|cell| get_content(cell).trim_ascii().is_empty())
+}
+
+fn count_line_feeds(record: &ByteRecord) -> u64 {
+    memchr::memchr_iter(b'\n', record.as_slice()).count() as u64
 }
 
 struct CsvLayout {
     delimiter: char,
     /// `None` if neither the flag nor the header decides.
     cell_spaces: Option<CellSpaces>,
+    /// Whether the quote is `þ` only because of the delimiter, so that the writer may have used `"`.
+    is_quote_assumed: bool,
     column_names: ColumnNames,
     /// The role and the attribute name of each column.
     columns: Vec<(ColumnRole, String)>,
@@ -186,7 +219,10 @@ impl CsvLayout {
         let is_padded = unquoted_names.peek().is_some()
             && unquoted_names.all(|name| name.first().is_some_and(u8::is_ascii_whitespace));
         let cell_spaces = options.cell_spaces.or(is_padded.then_some(CellSpaces::Trim));
-        Ok(Self { delimiter: separators.delimiter, cell_spaces, column_names, columns })
+        let is_quote_assumed = options.quote.is_none()
+            && separators.quote == Some(CONCORDANCE_QUOTE)
+            && header.iter().all(|name| strip_quote_marker(name).is_none());
+        Ok(Self { delimiter: separators.delimiter, cell_spaces, is_quote_assumed, column_names, columns })
     }
 
     fn convert_records(&self, records: Vec<(u64, ByteRecord)>) -> anyhow::Result<Chunk> {
@@ -249,15 +285,23 @@ impl CsvLayout {
         cell: &'a [u8],
     ) -> anyhow::Result<Option<&'a str>> {
         let mut text = decode_cell(cell)?;
+        // A writer that leaves the header unquoted encloses only an empty text, and one that needs it.
+        if let (true, [b'"', content @ .., b'"']) = (self.is_quote_assumed, cell) {
+            ensure!(
+                name != ID_FIELD && !content.is_empty() && !content.contains(&b'"'),
+                "the double quotes of {} can be text or quoting; pass --quote þ if they are text, or --quote '\"'",
+                get_excerpt(text)
+            );
+        }
         if text != text.trim() && strip_quote_marker(cell).is_none() {
             match self.cell_spaces {
                 Some(CellSpaces::Keep) => {}
-                None if !text.trim().is_empty() => {
+                None => {
                     if chunk.padded_cells.iter().all(|(_, padded_name)| padded_name != name) {
                         chunk.padded_cells.push((chunk.rows.len(), name.to_owned()));
                     }
                 }
-                Some(CellSpaces::Trim) | None => text = text.trim(),
+                Some(CellSpaces::Trim) => text = text.trim(),
             }
         }
         Ok((!text.is_empty()).then_some(text))

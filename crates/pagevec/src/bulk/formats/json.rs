@@ -43,7 +43,7 @@ pub fn open_json(
     options: &ReadOptions,
     chunk_bytes: usize,
 ) -> anyhow::Result<(FileHeader, ChunkTasks)> {
-    let TextFile { reader, prefix, counter } = TextFile::open(file)?;
+    let TextFile { reader, prefix, counter, .. } = TextFile::open(file)?;
     // A number after the bracket means that each line is a vector.
     let first_element = prefix.trim_ascii_start().strip_prefix(b"[").map(<[u8]>::trim_ascii_start);
     let is_array = first_element.is_some_and(|text| !matches!(text, [b'-' | b'0'..=b'9', ..]));

@@ -10,6 +10,7 @@ mod csv;
 mod format;
 mod json;
 mod json_rows;
+mod line_ending;
 mod matrix;
 mod options;
 mod parquet;
@@ -30,6 +31,7 @@ use self::matrix::ElementType;
 pub use self::matrix::Matrix;
 pub use self::options::*;
 pub use self::parquet::read_manifest;
+pub use self::spark::is_spark_file;
 pub use self::text::get_excerpt;
 pub use self::text_values::parse_json_value;
 use super::input::InputFile;
@@ -43,6 +45,10 @@ pub fn open_file(
     options: &ReadOptions,
     chunk_bytes: usize,
 ) -> anyhow::Result<(FileHeader, ChunkTasks)> {
+    anyhow::ensure!(
+        file.size > 0 || spark::is_first_part(&file.name),
+        "the file has 0 bytes, so it may be truncated; copy it again, or leave it out if it has no rows"
+    );
     match (options.format, Format::from_file_name(&file.name)) {
         (Some(format), Ok(named)) if format != named => open_format(file, format, options, chunk_bytes)
             .with_context(|| {

@@ -35,7 +35,7 @@ pub struct ReadOptions {
     /// Delimiter of CSV files: one character, \t, or a code point such as U+0014 [default: by the header]
     #[arg(long, value_name = "CHARACTER", value_parser = parse_separator)]
     pub delimiter: Option<char>,
-    /// Quote of CSV files, in the same form [default: þ if the header starts with it and has U+0014, else "]
+    /// Quote of CSV files, in the same form [default: þ if the header has U+0014 and does not start with ", else "]
     #[arg(long, value_name = "CHARACTER", value_parser = parse_separator, conflicts_with = "no_quoting")]
     pub quote: Option<char>,
     /// Read double quotes in CSV and TSV files as ordinary text
@@ -61,10 +61,14 @@ pub enum CellSpaces {
 
 pub type ColumnNames = BTreeSet<String>;
 
-/// Whether two column names differ at most in case and in surrounding spaces or punctuation, as `id` and `_ID` do.
+/// Removes the case, the surrounding punctuation and the separators of words from a column name.
+pub fn normalize_name(name: &str) -> String {
+    let name = name.trim_matches(|character: char| !character.is_alphanumeric());
+    name.replace(|character: char| character.is_whitespace() || "_-.".contains(character), "").to_lowercase()
+}
+
+/// Whether two column names differ at most as `id` and `_ID`, or `Date Sent` and `DATESENT` do.
 pub fn is_similar_name(left: &str, right: &str) -> bool {
-    let normalize_name =
-        |name: &str| name.trim_matches(|character: char| !character.is_alphanumeric()).to_lowercase();
     normalize_name(left) == normalize_name(right)
 }
 
@@ -143,7 +147,7 @@ fn strip_parent<'a>(path: &'a str, parent: &str) -> Option<&'a str> {
     path.strip_prefix(parent)?.strip_prefix('.')
 }
 
-fn format_names(names: &ColumnNames) -> String {
+pub fn format_names(names: &ColumnNames) -> String {
     let listed = Vec::from_iter(names.iter().take(MAX_LISTED_NAME_COUNT));
     match names.len() - listed.len() {
         0 => format!("{listed:?}"),

@@ -40,7 +40,7 @@ enum State {
 
 /// Removes the padding around each quoted cell, and inserts [`QUOTE_MARKER`] after its opening quote.
 pub struct QuoteScanner<R> {
-    reader: R,
+    pub reader: R,
     dialect: Dialect,
     state: State,
     /// The start of a cell that may still be quoted.

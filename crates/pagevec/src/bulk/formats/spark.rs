@@ -84,3 +84,10 @@ pub fn is_spark_file(path: &str) -> bool {
     let suffix = name.strip_prefix("part-").and_then(|name| name.rsplit('-').next());
     suffix.is_some_and(|suffix| suffix.split('.').any(is_file_number))
 }
+
+/// Whether `path` is the first file of a job, such as `part-00000-UUID-c000.csv`. Spark writes only that one if it is empty.
+pub fn is_first_part(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or(path);
+    let number = name.strip_prefix("part-").and_then(|suffix| suffix.split(['-', '.']).next());
+    number.is_some_and(|number| number.parse() == Ok(0))
+}

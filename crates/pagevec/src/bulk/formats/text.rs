@@ -26,6 +26,8 @@ pub struct TextFile {
     /// A copy of the start of the text.
     pub prefix: Vec<u8>,
     pub counter: InputCounter,
+    /// The decoder of a compressed file detects its truncation.
+    pub is_compressed: bool,
 }
 
 impl TextFile {
@@ -39,13 +41,17 @@ impl TextFile {
         let counter = InputCounter::default();
         let input =
             BufReader::with_capacity(BUFFER_BYTES, CountingReader(file.create_reader(), counter.clone()));
+        let mut is_compressed = true;
         let mut reader: Box<dyn BufRead + Send> = match &*file.read_range(0..file.size.min(MAGIC_BYTES))? {
             [0x1f, 0x8b, ..] => Box::new(BufReader::with_capacity(BUFFER_BYTES, MultiGzDecoder::new(input))),
             // `pzstd` starts with a skippable frame.
             b"\x28\xb5\x2f\xfd" | [0x50..=0x5f, 0x2a, 0x4d, 0x18] => {
                 Box::new(BufReader::with_capacity(BUFFER_BYTES, zstd::Decoder::with_buffer(input)?))
             }
-            _ => Box::new(input),
+            _ => {
+                is_compressed = false;
+                Box::new(input)
+            }
         };
         let mut prefix = Vec::new();
         append_bytes(&mut reader, PREFIX_BYTES, &mut prefix)?;
@@ -56,7 +62,12 @@ impl TextFile {
             text if text.starts_with(BYTE_ORDER_MARK) => drop(prefix.drain(..BYTE_ORDER_MARK.len())),
             _ => {}
         }
-        Ok(Self { reader: Box::new(Cursor::new(prefix.clone()).chain(reader)), prefix, counter })
+        Ok(Self {
+            reader: Box::new(Cursor::new(prefix.clone()).chain(reader)),
+            prefix,
+            counter,
+            is_compressed,
+        })
     }
 }
 

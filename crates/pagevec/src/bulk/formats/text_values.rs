@@ -24,6 +24,11 @@ pub fn parse_vector_text(text: &str) -> anyhow::Result<Vec<f32>> {
     while let [b'[', .., b']'] | [b'{', .., b'}'] | [b'(', .., b')'] = components.as_bytes() {
         components = components[1..components.len() - 1].trim();
     }
+    ensure!(
+        !has_decimal_commas(components),
+        "the vector {:?} may have decimal commas; write its components like -0.5, with a space after each comma",
+        get_excerpt(text)
+    );
     // Through `f64`, as in a JSON array, so that both forms give the same bits.
     let parse_component = |component: &str| {
         let number = component.parse::<f64>().with_context(|| match component {
@@ -38,4 +43,28 @@ pub fn parse_vector_text(text: &str) -> anyhow::Result<Vec<f32>> {
         true => components.split(',').map(str::trim_ascii).map(parse_component).collect(),
         false => components.split_ascii_whitespace().map(parse_component).collect(),
     }
+}
+
+/// Returns whether some commas of `components` probably precede a fraction. The parts would also be valid integers.
+fn has_decimal_commas(components: &str) -> bool {
+    if components.contains('.') {
+        return false;
+    }
+    let parts = Vec::from_iter(components.split(','));
+    let is_fraction = |part: &str| part.starts_with(|character: char| character.is_ascii_digit());
+    // No writer of integers produces `0512` or `-0`.
+    let has_invalid_integer = parts.array_windows().any(|[integer, fraction]| {
+        matches!(fraction.as_bytes(), [b'0', b'0'..=b'9', ..])
+            || (integer.trim() == "-0" && is_fraction(fraction))
+    });
+    let (pairs, remainder) = parts.as_chunks::<2>();
+    let is_paired =
+        pairs.len() > 1 && remainder.is_empty() && pairs.iter().all(|[_, fraction]| is_fraction(fraction));
+    let has_spaced_pairs = || pairs[1..].iter().all(|[integer, _]| integer.starts_with(' '));
+    // Quantized components are at most 255.
+    let has_long_fractions = || {
+        pairs.iter().all(|[integer, _]| integer.trim_start_matches('-').len() == 1)
+            && pairs.iter().filter(|[_, fraction]| fraction.parse::<u8>().is_err()).count() > 1
+    };
+    has_invalid_integer || (is_paired && (has_spaced_pairs() || has_long_fractions()))
 }

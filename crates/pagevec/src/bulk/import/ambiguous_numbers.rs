@@ -3,35 +3,66 @@
 
 use std::sync::LazyLock;
 
+use pagevec_index::ScalarType;
 use regex::Regex;
 
-use super::text_types::parse_literal;
+use super::text_types::{parse_literal, parse_scalar};
 
 /// Digits with any sign, grouping and decimal separator. Codes such as `007` and `+49` do not match.
 static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern(r"[-−－(]?(0|[\d--0]\d*|[\d--0]\d{0,2}([,.'’\s]\d{3})+)([.,．]\d+)?(e[-+]?\d+)?[-)]?")
+    compile_pattern(
+        r"[-−－(]?((0|[\d--0]\d*|[\d--0]\d{0,2}([,.'’\s]\d{3})+)([.,．]\d+|\.)?|[.,]\d+)(e[-+]?\d+)?[-)]?",
+    )
 });
 /// What spreadsheets, databases, R and Python write instead of a number.
-static PLACEHOLDER: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"nan|[-+]?inf(inity)?|#?n/?a|null|none|\\n|#[a-z/0]+[!?]"));
+static PLACEHOLDER: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(
+        r"[<(]?(nan|#?n[/.]?a\.?|null|none|nil)[>)]?|[-+]?inf(inity)?|\\n|#[a-z/0]+[!?]|[-–—?.#]+",
+    )
+});
 static GROUPED_BY_POINT: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"-?[1-9]\d{0,2}\.\d{3}"));
 
 fn compile_pattern(pattern: &str) -> Regex {
     Regex::new(&format!("(?i)^({pattern})$")).expect("the pattern is valid")
 }
 
-/// Returns the index of a cell that makes the type or the values of a column ambiguous. `texts` are its trimmed cells.
-pub fn find_ambiguous_number(texts: &[&str], may_have_decimal_comma: bool) -> Option<usize> {
-    let is_numeric = texts.iter().all(|text| NUMBER.is_match(text) || PLACEHOLDER.is_match(text))
-        && texts.iter().any(|text| NUMBER.is_match(text));
-    if !is_numeric {
-        return None;
+/// The least share of numbers or booleans beside which any single word, such as `unknown`, counts as a placeholder.
+const MIN_TYPED_SHARE: f64 = 0.8;
+
+/// Returns the index of a cell that makes the type of a column ambiguous, and the type that the others suggest. `texts`
+/// are its trimmed cells.
+pub fn find_ambiguous_cell(texts: &[&str]) -> Option<(usize, &'static str)> {
+    let is_boolean = |text: &str| parse_scalar(text, ScalarType::Bool).is_some();
+    let kind = if has_only_placeholders_beside(texts, |text| NUMBER.is_match(text)) {
+        "numeric"
+    } else {
+        has_only_placeholders_beside(texts, is_boolean).then_some("boolean")?
+    };
+    // An integer of more than 64 bits is a code.
+    let is_integer = |text: &str| {
+        let digits = text.trim_start_matches('-');
+        !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit())
+    };
+    let index = texts.iter().position(|text| parse_literal(text).is_none() && !is_integer(text))?;
+    Some((index, kind))
+}
+
+/// Returns whether some of `texts` have a type, and all others stand for missing values.
+fn has_only_placeholders_beside(texts: &[&str], has_type: impl Fn(&str) -> bool) -> bool {
+    let (mut typed_count, mut word) = (0, None);
+    for &text in texts {
+        if has_type(text) {
+            typed_count += 1;
+        } else if !PLACEHOLDER.is_match(text)
+            && (text.contains(char::is_numeric) || *word.get_or_insert(text) != text)
+        {
+            return false;
+        }
     }
-    let may_group_by_point = may_have_decimal_comma
-        && texts.iter().all(|text| !text.contains('.') || GROUPED_BY_POINT.is_match(text));
-    texts.iter().position(|text| match parse_literal(text) {
-        Some(_) => may_group_by_point && text.contains('.'),
-        // An integer of more than 64 bits is a code.
-        None => !text.trim_start_matches('-').bytes().all(|byte| byte.is_ascii_digit()),
-    })
+    typed_count > 0 && (word.is_none() || typed_count as f64 >= MIN_TYPED_SHARE * texts.len() as f64)
+}
+
+/// Returns whether the point of the number `text` can separate thousands.
+pub fn may_group_by_point(text: &str) -> bool {
+    GROUPED_BY_POINT.is_match(text)
 }

@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
-use pagevec_index::{AttributeSchema, ContentDigest, InvalidInput, RowBatch, RowId, Schema, WriteRequest};
+use pagevec_index::{
+    AttributeSchema, ContentDigest, IdType, InvalidInput, RowBatch, RowId, Schema, WriteRequest,
+};
 use rustc_hash::FxHashMap;
 
+use super::column_checks::check_new_attributes;
 use super::distinct_ids::{DEFAULT_ID_MEMORY_BYTES, DistinctIdCounter};
 use super::partitions::Partitions;
 use super::row_numbers::RowNumbering;
-use super::text_types::convert_texts;
+use super::text_types::{DecimalPointColumns, convert_texts};
 use super::types::TypeOptions;
 use crate::bulk::formats::{Chunk, ColumnNames, FileHeader, ReadOptions};
 use crate::bulk::input::InputFile;
@@ -50,6 +53,16 @@ impl Part {
     }
 }
 
+/// What validation knows about one file.
+struct FileState {
+    path: Arc<str>,
+    is_export: bool,
+    /// The attributes that its header lists.
+    header_names: ColumnNames,
+    decimal_point_columns: DecimalPointColumns,
+    has_rows: bool,
+}
+
 /// The state that validation carries from one chunk to the next.
 pub struct PartBuilder {
     schema: Option<Schema>,
@@ -57,6 +70,7 @@ pub struct PartBuilder {
     inherited_attributes: BTreeMap<String, AttributeSchema>,
     options: ReadOptions,
     types: TypeOptions,
+    files: Vec<FileState>,
     partitions: Partitions,
     numbering: RowNumbering,
     /// The columns of all headers and paths, and of the rows so far.
@@ -98,7 +112,19 @@ impl PartBuilder {
         if !headers.iter().any(|header| header.has_unlisted_columns) {
             options.check_named_columns(&column_names)?;
         }
+        let file_states = files.iter().zip(headers).map(|(file, header)| FileState {
+            path: file.name.clone(),
+            is_export: header.origin.identity.is_some(),
+            header_names: header
+                .column_names
+                .iter()
+                .map(|name| options.get_attribute_name(name).into())
+                .collect(),
+            decimal_point_columns: DecimalPointColumns::new(),
+            has_rows: false,
+        });
         Ok(Self {
+            files: file_states.collect(),
             numbering: RowNumbering::new(options.first_id, files),
             inherited_attributes: schema.as_ref().map(|schema| schema.attributes.clone()).unwrap_or_default(),
             schema,
@@ -118,14 +144,20 @@ impl PartBuilder {
         path: &str,
         mut chunk: Chunk,
     ) -> anyhow::Result<Option<Part>> {
+        self.numbering.check_empty_records(path, &chunk)?;
         if chunk.rows.is_empty() && chunk.schema.dimension.is_none() {
             return Ok(None);
+        }
+        let file = &mut self.files[file_index];
+        file.has_rows |= !chunk.rows.is_empty();
+        if !file.is_export {
+            self.types.remove_unused_types(&mut chunk.schema, &chunk.rows.attributes);
         }
         for declared in [&chunk.schema, &self.types.schema.typed] {
             self.inherited_attributes
                 .retain(|name, attribute| declared.attributes.get(name) != Some(attribute));
         }
-        convert_texts(&mut chunk, self.schema.as_ref(), &self.types)?;
+        convert_texts(&mut chunk, self.schema.as_ref(), &self.types, &mut file.decimal_point_columns)?;
         let types = self.types.choose_types(
             self.schema.as_ref(),
             std::mem::take(&mut chunk.schema),
@@ -135,12 +167,18 @@ impl PartBuilder {
             self.numbering.assign_ids(&mut chunk).with_context(|| chunk.locations.describe_row(0))?;
         }
         self.partitions.add_attributes(path, &mut chunk, &self.options, &types, &self.types.schema.typed)?;
+        if !file.is_export {
+            check_new_attributes(&chunk, &file.header_names, self.schema.as_ref(), &self.types)?;
+        }
         let Chunk { mut rows, has_ids, locations, column_names, input_bytes, .. } = chunk;
         self.column_names.extend(column_names);
         self.types.convert_datetimes(&types, &mut rows.attributes, &locations)?;
         let row_count = rows.len();
         let row_digest = ContentDigest::from_rows(&rows);
         let vector_digest = if has_ids { ContentDigest::EMPTY } else { ContentDigest::from_vectors(&rows) };
+        if types.id_type.or(self.schema.as_ref().map(|schema| schema.id_type)) == Some(IdType::Uuid) {
+            parse_uuids(&mut rows.ids);
+        }
         let kept_indexes = remove_overwritten_rows(&mut rows);
         let mut request = WriteRequest { upserts: rows, schema: types, ..Default::default() };
         let mut schema =
@@ -175,14 +213,14 @@ impl PartBuilder {
         }))
     }
 
-    /// Makes the checks that need all rows. Returns what the user should know about the ids.
+    /// Makes the checks that need all rows. Returns what the user should know about the ids and the files.
     pub fn finish_validation(self) -> anyhow::Result<Option<String>> {
         let Some(schema) = &self.schema else { return Ok(None) };
         self.options.check_named_columns(&self.column_names)?;
         let names = self.column_names.iter().map(|name| self.options.get_attribute_name(name).to_owned());
         self.types.check_flags_applied(schema, &names.collect())?;
         let row_count = self.identified_row_count;
-        Ok(match self.distinct_ids.and_then(DistinctIdCounter::count_ids) {
+        let id_notice = match self.distinct_ids.and_then(DistinctIdCounter::count_ids) {
             Ok(id_count) if id_count == row_count => self.numbering.describe_ids(),
             Ok(id_count) => Some(format!(
                 "warning: {} of {row_count} rows are replaced by a later row with the same id (see --id-column)",
@@ -191,20 +229,36 @@ impl PartBuilder {
             Err(error) => {
                 Some(format!("warning: cannot count the repeated ids in the temporary directory: {error}"))
             }
-        })
+        };
+        let empty_files = self.files.iter().filter(|file| !file.has_rows && !file.is_export);
+        let warnings = empty_files.map(|file| format!("warning: {} has no rows", file.path));
+        Ok(warnings.chain(id_notice).reduce(|lines, line| lines + "\n" + &line))
     }
 }
 
 fn suggest_flags(message: &str, types: &TypeOptions) -> &'static str {
     match message {
         _ if message.contains("expected an ISO") && !types.datetime_formats.is_empty() => {
-            "; it matches no --datetime-format either"
+            "; it matches no --datetime-format either (see --datetime-unit for a Unix time)"
         }
-        _ if message.contains("expected an ISO") => " (see --schema and --datetime-format)",
+        _ if message.contains("expected an ISO") => {
+            " (see --schema and --datetime-format, or --datetime-unit for a Unix time)"
+        }
         _ if message.contains("datetime") => " (see --schema and --datetime-unit)",
         _ if message.contains("attribute") => " (see --schema and --exclude-column)",
         _ if message.contains("id has type") => r#" (see --schema '{"id": "string"}')"#,
         _ => "",
+    }
+}
+
+/// Makes the spellings of one UUID equal. An invalid one remains, for validation to report.
+fn parse_uuids(ids: &mut [RowId]) {
+    for id in ids {
+        if let RowId::Text(text) = id
+            && let Ok(uuid) = text.parse()
+        {
+            *id = RowId::Uuid(uuid);
+        }
     }
 }
 

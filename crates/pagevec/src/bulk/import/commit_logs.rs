@@ -8,17 +8,20 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
+use pagevec_index::Uuid;
 use serde::Deserialize;
 use walkdir::WalkDir;
 
 use super::files::is_hidden_path;
 use super::table_logs::{TableCheck, list_local_names};
 use crate::bulk::bucket::{Bucket, split_bucket_url, visit_entries};
+use crate::bulk::formats::is_spark_file;
 use crate::bulk::input::InputFile;
 use crate::bulk::run_blocking;
 use crate::cli::ConnectionArguments;
 
 const STREAM_LOG_DIRECTORY: &str = "_spark_metadata";
+const SUCCESS_MARKER: &str = "_SUCCESS";
 const CONCURRENCY: usize = 32;
 
 /// What the logs of one directory record. Spark's file names are unique, so they survive a move of the directory.
@@ -30,6 +33,8 @@ struct CommitLog {
     uncommitted_job_ids: Vec<String>,
     /// The files of this directory that each committed job has added, by job id.
     added_names: BTreeMap<String, BTreeSet<String>>,
+    /// Whether the directory has a log or `_SUCCESS`.
+    has_commit_record: bool,
 }
 
 #[derive(Deserialize)]
@@ -53,6 +58,7 @@ struct LogListing {
     files: BTreeMap<String, InputFile>,
     /// A streaming query creates the directory of its log before its first batch.
     has_stream_log: bool,
+    has_success_marker: bool,
 }
 
 fn get_file_name(path: &str) -> &str {
@@ -62,6 +68,13 @@ fn get_file_name(path: &str) -> &str {
 /// Returns the id of the Databricks job that has written the file `name`.
 fn parse_job_id(name: &str) -> Option<&str> {
     Some(name.split_once("-tid-")?.1.split_once('-')?.0)
+}
+
+/// Returns the UUID in a name such as `part-00000-UUID-c000.json`. The files of a batch job share one, and each file
+/// of a streaming query has its own.
+fn parse_writer_id(name: &str) -> Option<Uuid> {
+    let (_, suffix) = name.strip_prefix("part-").filter(|_| is_spark_file(name))?.split_once('-')?;
+    suffix.get(..36)?.parse().ok()
 }
 
 pub fn is_log_file(relative_path: &str) -> bool {
@@ -81,8 +94,12 @@ fn parse_batch_number(relative_path: &str) -> Option<u64> {
 
 impl CommitLog {
     /// It blocks.
-    fn read_log(LogListing { files, has_stream_log }: &LogListing) -> anyhow::Result<Self> {
-        let mut log = Self { stream_entries: has_stream_log.then(BTreeMap::new), ..Self::default() };
+    fn read_log(
+        LogListing { files, has_stream_log, has_success_marker }: &LogListing,
+    ) -> anyhow::Result<Self> {
+        let has_commit_record = *has_stream_log || *has_success_marker || !files.is_empty();
+        let mut log =
+            Self { stream_entries: has_stream_log.then(BTreeMap::new), has_commit_record, ..Self::default() };
         // A compact batch includes all earlier ones.
         let compact_paths = files.keys().filter(|path| path.ends_with(".compact"));
         let first_batch_number = compact_paths.filter_map(|path| parse_batch_number(path)).max().unwrap_or(0);
@@ -249,7 +266,11 @@ fn list_local_logs(directory: &Path, table_check: TableCheck) -> anyhow::Result<
             files.insert(relative_path, file);
         }
     }
-    Ok(LogListing { files, has_stream_log: batch_names.is_some() })
+    Ok(LogListing {
+        files,
+        has_stream_log: batch_names.is_some(),
+        has_success_marker: directory.join(SUCCESS_MARKER).exists(),
+    })
 }
 
 async fn list_bucket_logs(
@@ -264,6 +285,7 @@ async fn list_bucket_logs(
         // The marker of a directory is listed without its slash, or has the suffix of EMR.
         listing.has_stream_log |=
             Path::new(relative_path.trim_end_matches("_$folder$")).starts_with(STREAM_LOG_DIRECTORY);
+        listing.has_success_marker |= relative_path == SUCCESS_MARKER;
         if is_log_file(relative_path) {
             listing.files.insert(relative_path.to_owned(), InputFile::from_object(bucket, entry));
         }
@@ -333,6 +355,26 @@ pub async fn find_log_mismatch(
                 are truncated, copy them again. If their rows are valid, move them to a directory without the log, \
                 and name that too",
             paths: excluded_paths,
+        }));
+    }
+    // A copy to a bucket drops the empty log of a streaming query that has committed no batch.
+    let named_paths = BTreeSet::from_iter(arguments.iter().map(String::as_str));
+    let unrecorded_files = files.iter().zip(&locations).filter(|(file, (_, directories))| {
+        !named_paths.contains(&*file.name)
+            && !directories.iter().any(|directory| logs[directory].has_commit_record)
+    });
+    let (writer_ids, paths): (Vec<_>, BTreeSet<_>) = unrecorded_files
+        .filter_map(|(file, (name, _))| Some((parse_writer_id(name)?, file.name.to_string())))
+        .unzip();
+    if !paths.is_empty()
+        && !table_check.skip_table_check
+        && BTreeSet::from_iter(&writer_ids).len() == writer_ids.len()
+    {
+        return Ok(Some(LogMismatch {
+            cause: "the following files of Spark have neither `_SUCCESS` nor `_spark_metadata` beside them, so they can \
+                be the uncommitted output of a streaming query",
+            remedy: "copy that record too. If their job has succeeded, name the files, or pass --skip-table-check",
+            paths,
         }));
     }
     let names = BTreeSet::from_iter(locations.iter().map(|(name, _)| name.as_str()));

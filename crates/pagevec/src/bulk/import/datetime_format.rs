@@ -1,7 +1,7 @@
 //! The value of `--datetime-format`.
 
 use anyhow::{Context, bail, ensure};
-use chrono::format::{Fixed, Item, Numeric, Parsed, StrftimeItems};
+use chrono::format::{Fixed, Item, Numeric, Pad, Parsed, StrftimeItems};
 use chrono::{DateTime, NaiveTime, Utc};
 use pagevec_index::Value;
 
@@ -60,24 +60,41 @@ impl DatetimeFormat {
         Ok(Self { text: text.into(), items, is_numeric })
     }
 
+    /// Returns whether `field` is wide enough for the item at `index`. chrono takes each width as a maximum.
+    fn has_full_width(&self, index: usize, field: &str) -> bool {
+        let is_number = |index: usize| matches!(self.items.get(index), Some(Item::Numeric(..)));
+        let digit_count = field.bytes().filter(u8::is_ascii_digit).count();
+        match &self.items[index] {
+            // %Y would read 01/31/19 as a day of the year 19.
+            Item::Numeric(Numeric::Year | Numeric::IsoYear, _) => digit_count == 4,
+            Item::Numeric(Numeric::YearMod100, _) => digit_count == 2,
+            // Only the widths divide adjacent fields: %H%M would read 130 as 13:00.
+            Item::Numeric(numeric, _) if is_number(index.wrapping_sub(1)) || is_number(index + 1) => {
+                let padded_item = Item::Numeric(numeric.clone(), Pad::Zero);
+                format_datetime(&[padded_item], DateTime::UNIX_EPOCH)
+                    .is_none_or(|text| field.len() >= text.len())
+            }
+            _ => true,
+        }
+    }
+
     /// Returns the Unix milliseconds of `text`, if it has this format. Without an offset it is in UTC.
     fn parse_datetime(&self, text: &str) -> Option<i64> {
         let mut parsed = Parsed::new();
-        chrono::format::parse(&mut parsed, text, self.items.iter()).ok()?;
-        // %Y would read 01/31/19 as a day of the year 19.
-        if parsed.year().is_some_and(|year| year < 1000 && !text.contains(&format!("{year:04}"))) {
-            return None;
+        let mut remainder = text;
+        for (index, item) in self.items.iter().enumerate() {
+            let start = remainder;
+            remainder = chrono::format::parse_and_remainder(&mut parsed, start, [item].into_iter()).ok()?;
+            let field = &start[..start.len() - remainder.len()];
+            self.has_full_width(index, field).then_some(())?;
         }
+        remainder.is_empty().then_some(())?;
         let offset_seconds = parsed.offset().unwrap_or(0);
         let has_time = parsed.hour_mod_12().or(parsed.minute()).is_some() || parsed.timestamp().is_some();
         let local_time = match has_time {
             true => parsed.to_naive_datetime_with_offset(offset_seconds).ok()?,
             false => parsed.to_naive_date().ok()?.and_time(NaiveTime::MIN),
         };
-        // Without separators, only the widths divide the fields: %m%d%y would read 11219, January 12, as November 21.
-        if self.is_numeric && format_datetime(&self.items, local_time.and_utc())? != text {
-            return None;
-        }
         Some(local_time.and_utc().timestamp_millis() - 1_000 * i64::from(offset_seconds))
     }
 }

@@ -13,6 +13,7 @@ use super::table_logs::{
 use crate::bulk::bucket::{Bucket, find_object, list_directory, split_bucket_url};
 use crate::bulk::input::InputFile;
 use crate::cli::ConnectionArguments;
+use crate::output::eprint_line;
 
 /// Returns the files in the order of `locations`. A directory stands for all files below it, in numeric order.
 /// The result still needs [`remove_markers`].
@@ -42,7 +43,9 @@ pub async fn resolve_files(
 pub fn remove_markers(files: &[InputFile]) -> Vec<InputFile> {
     let mut files = remove_success_markers(files);
     if files.iter().all(|file| file.may_be_marker() || file.has_extension()) {
-        files.retain(|file| !file.may_be_marker());
+        for marker in files.extract_if(.., |file| file.may_be_marker()) {
+            eprint_line!("skipping the empty file {}", marker.name);
+        }
     }
     files
 }
@@ -67,7 +70,22 @@ async fn resolve_key(bucket: &Bucket, location: &str, key: &str) -> anyhow::Resu
     if may_be_object && entries.is_empty() {
         return Ok(vec![object.with_context(|| format!("cannot open {location}: there is no such object"))?]);
     }
-    select_data_files(location, entries, |entry| &entry.key[key.len()..])
+    let entries = select_data_files(location, entries, |entry| &entry.key[key.len()..])?;
+    for file in entries.iter().map(|entry| InputFile::from_object(bucket, entry)) {
+        ensure!(
+            !file.may_be_marker() || has_marker_name(&file.name),
+            "{} is an empty object that can have the name of a directory, whose files MinIO then omits from every \
+             listing; delete that object, or name the files and directories to import",
+            file.name
+        );
+    }
+    Ok(entries)
+}
+
+/// Whether `path` has a usual name of an empty file that reports the state of a job, or keeps its directory.
+fn has_marker_name(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or(path).to_lowercase();
+    ["done", "success", "complete", "completed", "finished", "ready", "ok", "placeholder"].contains(&&*name)
 }
 
 /// Whether Spark, Hadoop or Dask wrote the file beside the data. The shell's expansion of `directory/*` includes these.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use pagevec_index::{RowBatch, Schema};
 use pagevec_node::{CommitImportRequest, ConflictPolicy, ErrorCode};
 use serde_json::json;
@@ -131,6 +131,35 @@ impl ImportJob {
         self.pool.post_action(&format!("{}/{action}", self.path), body).await
     }
 
+    /// Returns whether the job has exactly the rows of `parts`. It is false once the job is published.
+    pub async fn has_equal_parts(
+        &self,
+        parts: impl Stream<Item = anyhow::Result<Part>>,
+        concurrency: usize,
+    ) -> anyhow::Result<bool> {
+        let max_bytes = self.max_part_bytes;
+        let digests = parts.and_then(|part| {
+            run_blocking(move || {
+                let batches = part.rows.split_by_bytes(max_bytes).into_iter().filter(|rows| !rows.is_empty());
+                let digests =
+                    Vec::from_iter(batches.map(|rows| Some(format_digest(xxh3_128(&rows.encode())))));
+                Ok(futures::stream::iter(digests).map(anyhow::Ok))
+            })
+        });
+        // No part may follow the last one.
+        let digests = digests.try_flatten().chain(futures::stream::iter([Ok(None)]));
+        let comparisons = digests.enumerate().map(async |(part_index, expected)| {
+            let expected = expected?;
+            match self.pool.get_json::<PartResponse>(&format!("{}/parts/{part_index}", self.path)).await {
+                Err(error) if has_status(&error, 400) => Ok(expected.is_none()),
+                Err(error) if has_status(&error, 404) => Ok(false),
+                stored => stored.map(|stored| expected.is_some() && stored.digest == expected),
+            }
+        });
+        comparisons.buffered(concurrency).try_all(std::future::ready).await
+    }
+
+    /// Returns false if the job was already committed, so that its parts may differ from `parts`.
     pub async fn upload_and_commit(
         &self,
         parts: impl Stream<Item = anyhow::Result<Part>>,
@@ -138,7 +167,7 @@ impl ImportJob {
         total_bytes: u64,
         concurrency: usize,
         reimport_after: Option<u64>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<bool> {
         if !stored_parts.is_empty() {
             eprint_line!("resuming: {} parts are already uploaded", stored_parts.len());
         }
@@ -158,7 +187,8 @@ impl ImportJob {
         };
         match upload.await {
             Ok(row_count) => {
-                print_line!("uploaded {row_count} rows in {:.1} s", start_time.elapsed().as_secs_f64())
+                print_line!("uploaded {row_count} rows in {:.1} s", start_time.elapsed().as_secs_f64());
+                return Ok(true);
             }
             Err(error) if has_code(&error, ErrorCode::RepeatedImport) => {
                 if let Err(error) = self.handle_failure(error).await {
@@ -171,7 +201,7 @@ impl ImportJob {
             }
             Err(error) => self.handle_failure(error).await?,
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Returns the request that commits the parts, and their number of rows.

@@ -6,6 +6,7 @@
 mod ambiguous_numbers;
 mod build_display;
 mod builder;
+mod column_checks;
 mod commit_logs;
 mod datetime_format;
 mod distinct_ids;
@@ -87,16 +88,18 @@ pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<()> {
     }
     check_wildcard_receipt(&pool, &arguments.transfer.format_namespace_path(), arguments.reimport_after)
         .await?;
-    let mut outcome = upload_files(&arguments, &files, &pool, None).await;
-    // The first mismatch selects the job with this command's layout, and the second one has cancelled that job.
-    for _ in 0..2 {
-        if let Some(mismatch) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<PartMismatch>())
-        {
-            eprint_line!("starting again: {mismatch}");
-            outcome = upload_files(&arguments, &files, &pool, Some(mismatch)).await;
+    let job = loop {
+        let (job, has_compared_parts) = commit_files(&arguments, &files, &pool).await?;
+        if has_compared_parts || !files.iter().any(InputFile::may_have_preserved_time) {
+            break job;
         }
-    }
-    let job = outcome?;
+        let PartStream { parts, .. } = open_parts(&arguments, &files, &pool).await?;
+        if job.has_equal_parts(parts, arguments.transfer.concurrency.get()).await? {
+            break job;
+        }
+        eprint_line!("starting again after that import: the files may have been replaced since it read them");
+        job.wait_until_published().await?;
+    };
     let version = job.wait_until_published().await?;
     let (namespace, seconds) = (&arguments.transfer.namespace, start_time.elapsed().as_secs_f64());
     print_line!("published version {version} of namespace {namespace} after {seconds:.1} s");
@@ -123,37 +126,60 @@ fn compute_resume_key(arguments: &ImportArguments, files: &[InputFile]) -> Strin
     BASE64_STANDARD.encode(hasher.finalize())
 }
 
-/// Begins or resumes the import, and returns once it is committed.
+async fn open_parts(
+    arguments: &ImportArguments,
+    files: &[InputFile],
+    pool: &NodePool,
+) -> anyhow::Result<PartStream> {
+    let ImportArguments { read_options, type_options, part_size, transfer, .. } = arguments;
+    let current_schema = get_current_schema(pool, &transfer.format_namespace_path()).await?;
+    let concurrency = transfer.concurrency.get();
+    read_parts(files.to_vec(), read_options, type_options, current_schema, *part_size as usize, concurrency)
+        .await
+}
+
+/// Like [`upload_files`], but starts again if the stored parts differ.
+async fn commit_files(
+    arguments: &ImportArguments,
+    files: &[InputFile],
+    pool: &NodePool,
+) -> anyhow::Result<(ImportJob, bool)> {
+    let mut outcome = upload_files(arguments, files, pool, None).await;
+    // The first mismatch selects the job with this command's layout, and the second one has cancelled that job.
+    for _ in 0..2 {
+        if let Some(mismatch) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<PartMismatch>())
+        {
+            eprint_line!("starting again: {mismatch}");
+            outcome = upload_files(arguments, files, pool, Some(mismatch)).await;
+        }
+    }
+    outcome
+}
+
+/// Begins or resumes the import, and returns once it is committed. The flag tells whether this command has uploaded or
+/// compared every part.
 async fn upload_files(
     arguments: &ImportArguments,
     files: &[InputFile],
     pool: &NodePool,
     mismatch: Option<&PartMismatch>,
-) -> anyhow::Result<ImportJob> {
+) -> anyhow::Result<(ImportJob, bool)> {
     let namespace_path = &arguments.transfer.format_namespace_path();
-    let current_schema = get_current_schema(pool, namespace_path).await?;
     let total_bytes = files.iter().map(|file| file.size).sum();
     let concurrency = arguments.transfer.concurrency.get();
-    let ImportArguments { read_options, type_options, part_size, .. } = arguments;
-    let PartStream { mut parts, id_notice } = read_parts(
-        files.to_vec(),
-        read_options,
-        type_options,
-        current_schema,
-        *part_size as usize,
-        concurrency,
-    )
-    .await?;
+    let PartStream { mut parts, id_notice } = open_parts(arguments, files, pool).await?;
     // The first part supplies the dimension and the id type, and most mistakes show before a job exists.
     let first_part = parts.try_next().await?.context("the files have no rows")?;
     let resume_key = compute_resume_key(arguments, files);
     let job = ImportJob::begin(pool.clone(), namespace_path, first_part.schema.clone(), resume_key, mismatch)
         .await?;
+    let mut has_compared_parts = false;
     match job.get_state().await? {
         ImportState::Uploading { parts: stored_parts, .. } => {
             let parts = futures::stream::iter([Ok(first_part)]).chain(parts);
             let stored_parts = stored_parts.into_iter().collect();
-            job.upload_and_commit(parts, stored_parts, total_bytes, concurrency, arguments.reimport_after)
+            has_compared_parts = job
+                .upload_and_commit(parts, stored_parts, total_bytes, concurrency, arguments.reimport_after)
                 .await?;
             if let Some(notice) = id_notice.get() {
                 eprint_line!("{notice}");
@@ -162,5 +188,5 @@ async fn upload_files(
         ImportState::Building { .. } => eprint_line!("resuming: every part is already uploaded"),
         ImportState::Done { .. } => eprint_line!("resuming: an equal command has published these files"),
     }
-    Ok(job)
+    Ok((job, has_compared_parts))
 }

@@ -21,6 +21,8 @@ pub struct Partitions {
     /// The columns with a value that is not an integer in its usual form. `007` is a string.
     text_columns: ColumnNames,
     pub column_names: ColumnNames,
+    /// The path of the file that is being read, and the attributes that its directories have given to its rows.
+    applied_names: (String, ColumnNames),
 }
 
 /// Removes each directory of `path` that a later `..` leaves.
@@ -65,17 +67,33 @@ impl Partitions {
         Ok(())
     }
 
-    /// Adds the values of `path` to the rows that lack them. `known` has all types so far, and
+    /// Adds the values of `path` to the rows, unless the file has the column. `known` has all types so far, and
     /// `declared` those of `--schema`.
     pub fn add_attributes(
-        &self,
+        &mut self,
         path: &str,
         chunk: &mut Chunk,
         options: &ReadOptions,
         known: &SchemaUpdate,
         declared: &SchemaUpdate,
     ) -> anyhow::Result<()> {
-        for (name, text) in self.values_by_path.get(path).into_iter().flatten() {
+        let Some(values) = self.values_by_path.get_mut(path) else { return Ok(()) };
+        if self.applied_names.0 != path {
+            self.applied_names = (path.to_owned(), ColumnNames::new());
+        }
+        // JSON and maps name their columns only in their rows.
+        let columns = chunk
+            .column_names
+            .iter()
+            .filter(|column| options.classify_column(column) == ColumnRole::Attribute);
+        for name in columns.map(|column| options.get_attribute_name(column)) {
+            anyhow::ensure!(
+                values.remove(name).is_none() || !self.applied_names.1.contains(name),
+                "only later rows have the column {name:?}, so it is ambiguous whether the earlier ones get the value of \
+                 the directory; give every row that field"
+            );
+        }
+        for (name, text) in &*values {
             let role = options.classify_column(name);
             anyhow::ensure!(
                 role != ColumnRole::Id || chunk.has_ids,
@@ -91,6 +109,7 @@ impl Partitions {
             let value = parse_scalar(text, scalar).filter(|_| is_number);
             // Validation converts the text, or reports that it does not have the column's type.
             let value = value.unwrap_or_else(|| text.as_str().into());
+            self.applied_names.1.insert(name.clone());
             for attributes in chunk.rows.attributes.iter_mut().filter(|row| row.get(name).is_none()) {
                 attributes.insert(name, value.clone());
             }

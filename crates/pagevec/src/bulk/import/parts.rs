@@ -16,7 +16,7 @@ use crate::bulk::run_blocking;
 
 pub struct PartStream {
     pub parts: BoxStream<'static, anyhow::Result<Part>>,
-    /// What the user should know about the ids, if anything. It is set before `parts` ends.
+    /// What the user should know about the ids and the files, if anything. It is set before `parts` ends.
     pub id_notice: Arc<OnceLock<String>>,
 }
 

@@ -16,11 +16,38 @@ pub struct RowNumbering {
     has_ids: Option<bool>,
     /// Why the list of files would give wrong row numbers.
     file_list_error: Option<anyhow::Error>,
+    /// The location of an empty record that no row has followed so far.
+    empty_record: Option<String>,
 }
 
 impl RowNumbering {
     pub fn new(first_id: Option<u64>, files: &[InputFile]) -> Self {
-        Self { first_id, last_id: None, has_ids: None, file_list_error: check_file_list(files).err() }
+        Self {
+            first_id,
+            last_id: None,
+            has_ids: None,
+            file_list_error: check_file_list(files).err(),
+            empty_record: None,
+        }
+    }
+
+    /// Fails if a row without an id follows an empty record, which may or may not count. `path` is the file of `chunk`.
+    pub fn check_empty_records(&mut self, path: &str, chunk: &Chunk) -> anyhow::Result<()> {
+        if chunk.has_ids {
+            return Ok(());
+        }
+        let mut preceding_row_count = 0;
+        if let (None, Some(record)) = (&self.empty_record, chunk.first_empty_record) {
+            self.empty_record = Some(format!("line {} of {path}", record.line_number));
+            preceding_row_count = record.preceding_row_count;
+        }
+        match &self.empty_record {
+            Some(location) if chunk.rows.len() > preceding_row_count => bail!(
+                "{location} is empty, so the row numbers of the later rows are ambiguous; give it a vector, remove \
+                 it, or add an id column"
+            ),
+            _ => Ok(()),
+        }
     }
 
     pub fn assign_ids(&mut self, chunk: &mut Chunk) -> anyhow::Result<()> {
@@ -38,7 +65,12 @@ impl RowNumbering {
         if let Some(error) = self.file_list_error.take() {
             bail!("ids would be row numbers, but {error}");
         }
-        let mut names = chunk.column_names.iter().filter(|name| is_similar_name(name, ID_FIELD));
+        // MongoDB writes `_id` as an object, whose fields are the attributes.
+        let resembles_id = |name: &str| {
+            is_similar_name(name, ID_FIELD)
+                || name.split_once('.').is_some_and(|(parent, _)| is_similar_name(parent, ID_FIELD))
+        };
+        let mut names = chunk.column_names.iter().filter(|name| resembles_id(name));
         if self.first_id.is_none()
             && let Some(name) =
                 names.find(|name| chunk.rows.attributes.iter().any(|row| row.get(name).is_some()))

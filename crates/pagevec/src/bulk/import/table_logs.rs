@@ -16,9 +16,9 @@ const LOG_DIRECTORIES: [&str; 2] = ["_delta_log", ".hoodie"];
 /// What an import does if it cannot list a directory that may hold the log of a table or of a Spark job.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct TableCheck {
-    /// Import although the parent directories cannot be listed. If they hold the log of a table, this imports its deleted rows
+    /// Import although the parent directories cannot be listed, or the output of Spark lacks _SUCCESS. This can import deleted or uncommitted rows
     #[arg(long)]
-    skip_table_check: bool,
+    pub skip_table_check: bool,
 }
 
 impl TableCheck {

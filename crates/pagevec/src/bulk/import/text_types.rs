@@ -2,13 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use pagevec_index::{AttributeType, Attributes, ID_FIELD, IdType, RowId, ScalarType, Schema, Value};
 
-use super::ambiguous_numbers::find_ambiguous_number;
+use super::ambiguous_numbers::{find_ambiguous_cell, may_group_by_point};
 use super::datetime_format::parse_formatted_datetime;
 use super::types::TypeOptions;
 use crate::bulk::formats::{Chunk, get_excerpt, parse_json_value};
+
+/// From here on, a float is the nearest one to several integers.
+const MIN_ROUNDED_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+
+/// The columns of one file in which a number such as `0.25` has shown that the point does not separate thousands.
+pub type DecimalPointColumns = BTreeSet<String>;
 
 /// Parses a number or a boolean whose type is certain, so `007` is 7.
 pub fn parse_scalar(text: &str, scalar: ScalarType) -> Option<Value> {
@@ -36,6 +42,7 @@ pub fn convert_texts(
     chunk: &mut Chunk,
     schema: Option<&Schema>,
     options: &TypeOptions,
+    decimal_point_columns: &mut DecimalPointColumns,
 ) -> anyhow::Result<()> {
     let declared = &options.schema.typed.attributes;
     let mut names = BTreeSet::from_iter(declared.keys().map(String::as_str));
@@ -44,7 +51,15 @@ pub fn convert_texts(
     }
     for name in Vec::from_iter(names.into_iter().map(str::to_owned)) {
         let known = declared.get(&name).or_else(|| schema?.attributes.get(&name));
-        match known.map(|attribute| attribute.attribute_type) {
+        let known_type = known.map(|attribute| attribute.attribute_type);
+        let may_be_grouped = match known_type.map(|known| known.scalar) {
+            Some(ScalarType::Float) => !declared.contains_key(&name),
+            scalar => matches!(scalar, None | Some(ScalarType::Int | ScalarType::Uint)),
+        };
+        if chunk.may_have_decimal_comma && may_be_grouped && !decimal_point_columns.contains(&name) {
+            check_points(chunk, &name, decimal_point_columns)?;
+        }
+        match known_type {
             None => infer_column(chunk, &name)?,
             Some(AttributeType { scalar: ScalarType::Text, is_array: false }) => {}
             Some(expected) => {
@@ -56,12 +71,45 @@ pub fn convert_texts(
         }
     }
     if chunk.is_untyped && chunk.has_ids {
-        convert_ids(
-            &mut chunk.rows.ids,
-            options.schema.typed.id_type.or(schema.map(|schema| schema.id_type)),
-        );
+        let id_type = options.schema.typed.id_type.or(schema.map(|schema| schema.id_type));
+        if options.schema.typed.id_type != Some(IdType::Text) {
+            check_rounded_ids(chunk, id_type)?;
+        }
+        convert_ids(&mut chunk.rows.ids, id_type);
     }
     check_padded_cells(chunk)
+}
+
+/// Fails if column `name` has only numbers, and each of their points can separate thousands.
+fn check_points(
+    chunk: &Chunk,
+    name: &str,
+    decimal_point_columns: &mut DecimalPointColumns,
+) -> anyhow::Result<()> {
+    let mut first_grouped = None;
+    for (index, text) in list_cells(&chunk.rows.attributes, name) {
+        if may_group_by_point(text) {
+            first_grouped.get_or_insert((index, text));
+        } else if parse_scalar(text, ScalarType::Float).is_none() {
+            return Ok(());
+        } else if text.contains('.') {
+            decimal_point_columns.insert(name.to_owned());
+            return Ok(());
+        }
+    }
+    let Some((index, text)) = first_grouped else { return Ok(()) };
+    bail!(
+        "{}: column {name:?} looks numeric, but {text:?} is ambiguous in a file with semicolons; write numbers without \
+         separators of thousands, or pass --schema '{{{name:?}: \"float\"}}' if the point precedes a fraction",
+        chunk.locations.describe_row(index)
+    )
+}
+
+/// Returns the row index and the trimmed text of each cell of column `name` that is not blank.
+fn list_cells<'a>(rows: &'a [Attributes], name: &str) -> impl Iterator<Item = (usize, &'a str)> {
+    let cells =
+        rows.iter().enumerate().filter_map(move |(index, row)| Some((index, get_trimmed_text(row, name)?)));
+    cells.filter(|(_, text)| !text.is_empty())
 }
 
 /// Spaces around a number are padding, but around a string they can belong to it.
@@ -89,9 +137,9 @@ fn convert_column(rows: &mut [Attributes], name: &str, expected: AttributeType, 
     let stays_text = |text: &str| match expected.scalar {
         _ if expected.is_array => false,
         ScalarType::Uuid => true,
-        // The digits could also be a date without separators.
+        // The digits could also be a date without separators, but no such form has 13.
         ScalarType::Datetime => {
-            options.datetime_unit.is_none()
+            (options.datetime_unit.is_none() && text.strip_suffix(".0").unwrap_or(text).len() != 13)
                 || !matches!(parse_formatted_datetime(&options.datetime_formats, text), Ok(None))
         }
         _ => false,
@@ -120,13 +168,11 @@ fn get_trimmed_text<'a>(row: &'a Attributes, name: &str) -> Option<&'a str> {
 /// Converts a column only if its values are all numbers, all booleans, or all arrays of one kind.
 fn infer_column(chunk: &mut Chunk, name: &str) -> anyhow::Result<()> {
     let rows = &mut chunk.rows.attributes;
-    let cells =
-        rows.iter().enumerate().filter_map(|(index, row)| Some((index, get_trimmed_text(row, name)?)));
-    let (row_indexes, texts): (Vec<_>, Vec<_>) = cells.filter(|(_, text)| !text.is_empty()).unzip();
-    if let Some(index) = find_ambiguous_number(&texts, chunk.may_have_decimal_comma) {
+    let (row_indexes, texts): (Vec<_>, Vec<_>) = list_cells(rows, name).unzip();
+    if let Some((index, kind)) = find_ambiguous_cell(&texts) {
         bail!(
-            "{}: column {name:?} looks numeric, but {:?} is ambiguous; write numbers like -1234.5 and leave missing \
-             ones empty, or declare the type, as in --schema '{{{name:?}: \"string\"}}'",
+            "{}: column {name:?} looks {kind}, but {:?} is ambiguous; write values like -1234.5 or true and leave \
+             missing ones empty, or declare the type, as in --schema '{{{name:?}: \"string\"}}'",
             chunk.locations.describe_row(row_indexes[index]),
             get_excerpt(texts[index])
         );
@@ -143,6 +189,25 @@ fn infer_column(chunk: &mut Chunk, name: &str) -> anyhow::Result<()> {
     if shapes.len() == 1 && kinds.len() <= 1 {
         remove_blank_cells(rows, name);
         values.into_iter().for_each(|(index, value)| rows[index].insert(name, value));
+    }
+    Ok(())
+}
+
+/// Fails if the writer has held the ids as floats, which lose digits.
+fn check_rounded_ids(chunk: &Chunk, id_type: Option<IdType>) -> anyhow::Result<()> {
+    for (index, id) in chunk.rows.ids.iter().enumerate() {
+        let RowId::Text(text) = id else { continue };
+        let text = text.trim();
+        // A hexadecimal id such as 12e45 has no sign after the letter.
+        let has_exponent = text.contains("e+") || text.contains("E+");
+        let is_rounded = (has_exponent || (text.ends_with(".0") && id_type != Some(IdType::Text)))
+            && (text.replace(',', ".").parse())
+                .is_ok_and(|number: f64| has_exponent || number >= MIN_ROUNDED_INTEGER);
+        ensure!(
+            !is_rounded,
+            "{}: the id {text} may be rounded; write the ids as integers, or pass --schema '{{\"id\": \"string\"}}' if it is text",
+            chunk.locations.describe_row(index)
+        );
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use pagevec_index::{
 use serde_json::Value as Json;
 
 use super::datetime_format::{DatetimeFormat, format_number, is_zero_date, parse_formatted_datetime};
-use crate::bulk::formats::{ColumnNames, RowLocations, is_similar_name};
+use crate::bulk::formats::{ColumnNames, RowLocations, format_names, is_similar_name};
 use crate::bulk::protocol::list_filterable_names;
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -114,6 +114,13 @@ impl TypeOptions {
         stored
     }
 
+    /// Removes the `stored` types of the columns that have no value in `rows`. pandas stores any empty column as floats.
+    pub fn remove_unused_types(&self, stored: &mut SchemaUpdate, rows: &[Attributes]) {
+        stored.attributes.retain(|name, _| {
+            self.schema.untyped.contains_key(name) || rows.iter().any(|row| row.get(name).is_some())
+        });
+    }
+
     /// Applies the entries without a type to the inferred `schema`.
     pub fn apply_untyped_entries(&self, schema: &mut Schema) -> anyhow::Result<()> {
         for (name, &declared) in &self.schema.untyped {
@@ -195,10 +202,13 @@ impl TypeOptions {
             ("--datetime-unit", self.datetime_unit.is_some()),
             ("--datetime-format", !self.datetime_formats.is_empty()),
         ];
+        let has_datetime_column =
+            column_names.iter().any(|name| schema.attributes.get(name).is_some_and(is_datetime));
         for (flag, is_set) in flags {
             ensure!(
-                !is_set || schema.attributes.values().any(is_datetime),
-                "{flag} applies to no attribute; declare one as datetime with --schema"
+                !is_set || has_datetime_column,
+                "{flag} applies to no attribute of the files; declare one of {} as datetime with --schema",
+                format_names(column_names)
             );
         }
         Ok(())

@@ -247,7 +247,8 @@ async fn a_later_file_declares_the_types_of_its_columns() {
         .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/import_files"));
     expect_success(&mut command).await;
     let schema = get_metadata(&node.api).await["schema"].take();
-    assert_eq!([&schema["pages"]["type"], &schema["score"]["type"]], ["[]int", "float"]);
+    // `pages` has only empty lists, and `score` only nulls.
+    assert_eq!((&schema["pages"]["type"], &schema["score"]), (&json!("[]int"), &Json::Null));
 }
 
 #[tokio::test]

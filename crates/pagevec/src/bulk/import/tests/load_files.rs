@@ -48,7 +48,8 @@ async fn a_malformed_load_file_is_refused_with_its_line() {
         ("þaþ\u{14}þbþ".as_bytes(), "line 2: the row has 4 cells"),
         (b"\xfcLatin-1\xfc", "not UTF-8"),
     ] {
-        assert_refused(&create_file("volume.dat", [header, cell].concat()), "--quote=þ", expected).await;
+        assert_refused(&create_file("volume.dat", [header, cell, b"\r\n"].concat()), "--quote=þ", expected)
+            .await;
     }
     let files = create_file("volume.dat", &b"\xfeid\xfe\x14\xfevector\xfe\r\n"[..]);
     assert_refused(&files, "--quote=þ", "not UTF-8").await;
@@ -68,7 +69,12 @@ async fn datetime_formats_apply_to_every_file_format_beside_iso_8601() {
     assert_rows(&create_file("rows.csv", rows), &flags, expected).await;
     let files = create_rows_file(&[r#""sent":["01/31/2019"],"text":"01/31/2019""#]);
     let expected = json!([{"id": 0, "sent": ["2019-01-31T00:00:00.000Z"], "text": "01/31/2019"}]);
-    assert_rows(&files, r#"--schema={"sent":"[]datetime"} --datetime-format=%m/%d/%Y"#, expected).await;
+    assert_rows(
+        &files,
+        r#"--schema={"sent":"[]datetime","text":"string"} --datetime-format=%m/%d/%Y"#,
+        expected,
+    )
+    .await;
 }
 
 #[tokio::test]
@@ -100,7 +106,8 @@ async fn a_date_with_no_reading_or_with_two_is_refused() {
             r#"line 2: attribute "sent": "01/02/2019" is ambiguous"#,
         ),
         ("01/31/2019", DATE_SCHEMA, "see --schema and --datetime-format"),
-        ("01/31/2019", "--datetime-format=%m/%d/%Y", "applies to no attribute"),
+        ("01/31/2019", "--datetime-format=%m/%d/%Y", r#"column "sent" has dates"#),
+        ("2019-01-31", "--datetime-format=%m/%d/%Y", "applies to no attribute"),
     ] {
         assert_refused(&create_file("rows.csv", format!("vector,sent\n[1],{date}\n")), flags, expected).await;
     }

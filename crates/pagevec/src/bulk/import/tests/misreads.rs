@@ -314,7 +314,7 @@ async fn an_empty_compressed_file_is_truncated() {
             .await;
     }
     assert_rows(
-        &[create_lines_file("[1]"), InputFile::from_bytes("a.jsonl", "".into())],
+        &[create_lines_file("[1]"), InputFile::from_bytes("part-00000.jsonl", "".into())],
         "",
         json!([{"id": 0}]),
     )

@@ -1,5 +1,6 @@
 //! From files to parts, without a node. `tests/import_files/generate.py` wrote the files.
 
+mod ambiguities;
 mod load_files;
 mod misreads;
 mod nested;

@@ -84,12 +84,12 @@ async fn a_tab_beside_another_delimiter_is_padding_wherever_the_vector_column_is
         for text in
             ["id/pages/vector\n7/12/\"[1,2]\"", "vector/id/pages\n[1 2]/7/12", "id/vector/pages\n7/[1 2]/12"]
         {
-            let files = create_csv_file(text.replace('/', separator).as_bytes());
+            let files = create_csv_file((text.replace('/', separator) + "\n").as_bytes());
             assert_rows(&files, "", json!([{"id": 7, "pages": 12}])).await;
         }
     }
-    assert_rows(&create_csv_file(b"a,b\tvector\n3\t1,2"), "", json!([{"id": 0, "a,b": 3}])).await;
-    assert_rows(&create_csv_file(b"vector\n1,2"), "", json!([{"id": 0}])).await;
+    assert_rows(&create_csv_file(b"a,b\tvector\n3\t1,2\n"), "", json!([{"id": 0, "a,b": 3}])).await;
+    assert_rows(&create_csv_file(b"vector\n1,2\n"), "", json!([{"id": 0}])).await;
 }
 
 #[tokio::test]
@@ -105,14 +105,14 @@ async fn kept_spaces_change_no_type_and_no_column_name() {
 
 #[tokio::test]
 async fn below_a_header_without_padding_only_the_spaces_around_unquoted_text_are_ambiguous() {
-    let files = create_csv_file("id,vector,pages,note\n 1 ,[1],\u{a0}12, \" a\" \n2,[1], , \n".as_bytes());
+    let files = create_csv_file("id,vector,pages,note\n 1 ,[1],\u{a0}12, \" a\" \n2,[1], ,\n".as_bytes());
     assert_rows(&files, "", json!([{"id": 1, "pages": 12, "note": " a"}, {"id": 2}])).await;
     for (line, message, expected) in [
         ("b ,[1],c", r#"line 3: column "id": the unquoted text "b ""#, json!({"id": "b ", "note": "c"})),
         ("b,[1], c", r#"line 3: column "note": the unquoted text " c""#, json!({"id": "b", "note": " c"})),
         ("b,[1], \"c\" d", "line 3: text follows a closing quote", json!({"id": "b", "note": " \"c\" d"})),
     ] {
-        let files = create_csv_file(format!("id,vector,note\na,[1],\n{line}").as_bytes());
+        let files = create_csv_file(format!("id,vector,note\na,[1],\n{line}\n").as_bytes());
         assert_refused(&files, "", message).await;
         assert_rows(&files, "--cell-spaces keep", json!([{"id": "a"}, expected])).await;
     }
@@ -121,7 +121,7 @@ async fn below_a_header_without_padding_only_the_spaces_around_unquoted_text_are
 #[tokio::test]
 async fn a_csv_column_that_can_be_numbers_in_another_notation_needs_a_declared_type() {
     let read_column = async |cells: [&str; 2], schema| {
-        let files = create_csv_file(format!("vector;a\n[1];{}\n[1];{}", cells[0], cells[1]).as_bytes());
+        let files = create_csv_file(format!("vector;a\n[1];{}\n[1];{}\n", cells[0], cells[1]).as_bytes());
         let rows = read_rows(&files, &ReadOptions::default(), schema, 1 << 16).await?;
         Ok::<_, String>(format_attributes(&rows)[1]["a"].take())
     };
@@ -152,7 +152,8 @@ async fn a_malformed_csv_file_is_refused_with_its_line() {
             (b"2,,\"a\nb\"", r#"line 5: column "vector": the vector is empty"#),
             (b",[2],a", "line 5: the id is empty"),
         ] {
-            let text = [b"id,vector,text", &b"1,[1],\"a"[..], b"b\"", b"", line, b"3,[3],c"].join(line_end);
+            let text =
+                [b"id,vector,text", &b"1,[1],\"a"[..], b"b\"", b"", line, b"3,[3],c", b""].join(line_end);
             assert_refused(&create_csv_file(&text), "", expected).await;
         }
     }

@@ -1,0 +1,343 @@
+//! Files that must give the table that their author meant, or an error that names the cause.
+
+use super::misreads::{assert_refused, assert_rows, create_rows_file, read_with_flags, rename_file};
+use super::*;
+use crate::bulk::import::datetime_format::{DatetimeFormat, parse_formatted_datetime};
+
+fn create_file(name: &str, text: &str) -> InputFile {
+    InputFile::from_bytes(name, text.to_owned().into())
+}
+
+/// Returns a file with semicolons whose column `a` has `cells`.
+fn create_column_file(cells: &[&str]) -> InputFile {
+    create_file(
+        "rows.csv",
+        &String::from_iter(
+            ["a"]
+                .iter()
+                .chain(cells)
+                .enumerate()
+                .map(|(index, cell)| format!("{cell};{}\n", if index == 0 { "vector" } else { "[1]" })),
+        ),
+    )
+}
+
+async fn read_one_chunk(files: &[InputFile], schema: Json) -> Result<Json, String> {
+    Ok(format_attributes(&read_rows(files, &ReadOptions::default(), schema, 1 << 20).await?))
+}
+
+#[tokio::test]
+async fn a_datetime_flag_must_apply_to_a_column_of_the_files() {
+    let files = [create_column_file(&["1600000000"])];
+    for flag in ["--datetime-unit=s", "--datetime-format=%s"] {
+        let flags = format!(r#"--schema={{"sent":"datetime"}} {flag}"#);
+        assert_refused(&files, &flags, r#"applies to no attribute of the files; declare one of ["a""#).await;
+    }
+    let files = create_rows_file(&[r#""sent":"2020~01~02","received":"2020~01~03""#]);
+    let flags = r#"--schema={"sent":"datetime","recieved":"datetime"} --datetime-format=%Y~%m~%d"#;
+    assert_refused(&files, flags, r#"column "received" has dates"#).await;
+    let files = create_rows_file(&[r#""Date Sent":"2020-01-02""#]);
+    assert_refused(&files, r#"--schema={"DateSent":"datetime"}"#, r#"the column is named "Date Sent""#).await;
+}
+
+#[tokio::test]
+async fn dates_that_do_not_sort_as_text_need_a_declared_type() {
+    for date in [
+        "01/02/2020",
+        "1/2/20",
+        "31/12/2020 23:59",
+        "12/31/2020 1:05:00 PM",
+        "31.12.2020",
+        "1. 2. 2020",
+        "31.12.20",
+        "12-31-2020",
+        "2020/01/02",
+        "2020-1-2",
+        "2020年1月2日",
+        "2-Jan-20",
+        "02JAN2020",
+        "2. März 2020",
+        "January 2, 2020",
+        "Thu, 2 Jan 2020 10:00:00 +0100",
+        "Thu Jan 02 10:00:00 UTC 2020",
+    ] {
+        for file in
+            [create_column_file(&[date]), create_rows_file(&[&format!(r#""a":["{date}"]"#)])[0].clone()]
+        {
+            assert_refused(&[file], "", r#"column "a" has dates such as"#).await;
+        }
+        let files = [create_column_file(&["unknown", "2020-01-02", "00/00/0000", date])];
+        assert!(read_one_chunk(&files, json!({})).await.unwrap_err().contains("line 5: "));
+        assert_eq!(read_one_chunk(&files, json!({"a": "string"})).await.unwrap()[3]["a"], date);
+    }
+    for text in [
+        "2020-01-02",
+        "2020-01-02 10:00:00",
+        "1.2.20",
+        "10.0.0.1",
+        "3/4",
+        "123-45-6789",
+        "1:20-cv-01234",
+        "May",
+    ] {
+        assert_rows(&[create_column_file(&[text])], "", json!([{"id": 0, "a": text}])).await;
+    }
+    let subjects = create_column_file(&["Budget", "1/2/2020", "Re: 1/2/2020"]);
+    assert_eq!(read_one_chunk(&[subjects], json!({})).await.unwrap()[1]["a"], "1/2/2020");
+}
+
+#[tokio::test]
+async fn a_file_without_bytes_is_refused_and_one_without_rows_is_named() {
+    let file = create_file("rows.csv", "id,vector\n1,[1]\n");
+    for name in ["VOL002.dat", "a.csv", "a.jsonl", "a.fvecs", "part-00001-c000.json"] {
+        assert_refused(&[file.clone(), create_file(name, "")], "", &format!("{name}: the file has 0 bytes"))
+            .await;
+    }
+    for (name, text) in [("part-00000-c000.json", ""), ("a.csv", "id,vector\n"), ("a.json", "[]")] {
+        for outcome in read_with_flags(&[file.clone(), create_file(name, text)], "").await {
+            assert_eq!(outcome.unwrap().1, Some(format!("warning: {name} has no rows")));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_truncated_csv_file_gives_an_error_or_only_whole_rows() {
+    for text in [
+        "id,vector,a\n1,[1],m12\n2,[2],\n3,[3],m34\n",
+        "id,vector,a\r\n1,[1],\"x\"\r\n2,[2],[x]y\r\n",
+        "id,vector,a\n1,[1],\"a\nb\"\n",
+        "id;vector\n1;1.25 3.75\n2;1.25 3.75\n",
+        "þidþ\u{14}þvectorþ\u{14}þaþ\r\nþ1þ\u{14}þ[1]þ\u{14}þm12þ\r\n",
+    ] {
+        let read_prefix = async |length: usize| {
+            let files = [InputFile::from_bytes("a.csv", text.as_bytes()[..length].to_vec().into())];
+            read_rows(&files, &ReadOptions::default(), json!({}), 1 << 16).await
+        };
+        let whole_rows = read_prefix(text.len()).await.unwrap();
+        for length in 0..text.len() {
+            let Ok(rows) = read_prefix(length).await else { continue };
+            assert!(whole_rows.attributes.starts_with(&rows.attributes), "{text:?} at {length}");
+            assert!(whole_rows.vectors.starts_with(&rows.vectors), "{text:?} at {length}");
+        }
+    }
+    for text in ["vector,a\n[1],m1", "vector,a\n[1],", "vector,a", "vector,a\n[1],\"\"\"\"\n[1],\"say \""] {
+        assert_refused(&[create_file("a.csv", text)], "", "the file ends without a line break").await;
+    }
+    let compressed = zstd::encode_all(&b"vector,a\n[1],m1"[..], 0).unwrap();
+    for file in [
+        create_file("a.csv", "vector,a\n[1],\"m1\""),
+        create_file("a.csv", "a,vector\nm1,[1]"),
+        InputFile::from_bytes("a.csv.zst", compressed.into()),
+    ] {
+        assert_rows(&[file], "", json!([{"id": 0, "a": "m1"}])).await;
+    }
+}
+
+#[tokio::test]
+async fn an_empty_record_shifts_no_row_number() {
+    for text in ["vector\n[1]\n\"\"\n[2]\n", "vector\r\n[1]\r\n\r\n[2]\r\n", "a,vector\nx,[1]\n,\nx,[2]\n"] {
+        assert_refused(&[create_file("a.csv", text)], "", "line 3 of a.csv is empty").await;
+    }
+    let files =
+        [create_file("a.csv", "a,vector\n\nx,[1]\n,\n,\n"), create_file("b.csv", "a,vector\nx,[2]\n")];
+    assert_refused(&files, "", "line 4 of a.csv is empty").await;
+    assert_rows(&files[..1], "", json!([{"id": 0, "a": "x"}])).await;
+}
+
+#[tokio::test]
+async fn a_column_that_resembles_an_attribute_needs_a_declaration() {
+    for name in ["Date Sent", "date_sent", "DATESENT "] {
+        let files = create_rows_file(&[r#""DATESENT":1"#, &format!("{name:?}:2")]);
+        assert_refused(&files, "", "only in case or punctuation").await;
+        let expected = json!([{"DATESENT": 1}, {name: 2}]);
+        assert_eq!(read_one_chunk(&files, json!({name: "int", "DATESENT": "int"})).await, Ok(expected));
+    }
+    let files = [create_file("a.csv", "vector,a,A\n[1],1,\n[1],,2\n")];
+    assert_rows(&files, "", json!([{"id": 0, "a": 1}, {"id": 1, "A": 2}])).await;
+    let files = [create_column_file(&["Y"]), create_file("b.csv", "vector,A\n[1],Y\n")];
+    assert_refused(&files, "", r#"b.csv: the column is named "A", which differs from the attribute "a""#)
+        .await;
+}
+
+#[tokio::test]
+async fn a_point_that_can_separate_thousands_is_refused_in_every_chunk_and_file() {
+    for first_value in ["12", "12.5"] {
+        let [typed_file] = create_rows_file(&[&format!(r#""a":{first_value}"#)]);
+        let files = [typed_file, create_column_file(&["750", "2.000"])];
+        assert_refused(&files, "", r#"line 3: column "a" looks numeric, but "2.000""#).await;
+    }
+    let files = [create_column_file(&["0.25", "1.500"]), create_file("b.csv", "vector;a\n[1];2.000\n")];
+    assert_rows(&files[..1], "", json!([{"id": 0, "a": 0.25}, {"id": 1, "a": 1.5}])).await;
+    assert_refused(&files, "", "b.csv: line 2: ").await;
+    assert_refused(&files[1..], r#"--schema={"a":"int"}"#, "is ambiguous").await;
+}
+
+#[tokio::test]
+async fn a_vector_with_decimal_commas_is_refused() {
+    let create_files = |vector: &str| [create_file("a.csv", &format!("id;vector\n1;{vector}\n"))];
+    for vector in ["[0,0512,0,25]", "[0,5,-0,25]", "[1,5, 2,25]", "[0,512,1,733]", "{0,025,1,0,5}"] {
+        assert_refused(&create_files(vector), "", "may have decimal commas").await;
+    }
+    for vector in ["[0,5,0,25]", "[3,255,0,128]", "[0, 512, 1, 733]", "[-3,7,-128,0]", "[0.5,-0,1,2]"] {
+        let rows = read_rows(&create_files(vector), &ReadOptions::default(), json!({}), 1).await.unwrap();
+        assert_eq!(rows.vectors, serde_json::from_str::<Vec<f32>>(vector).unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_load_file_with_an_unquoted_header_keeps_its_text() {
+    let create_files = |cell: &str| [create_file("a.dat", &format!("vector\u{14}a\r\n[1]\u{14}{cell}\r\n"))];
+    for (cell, expected) in
+        [("\"Lee, Ann\"", "\"Lee, Ann\""), ("þHafþþórþ", "Hafþór"), ("\"a\" b", "\"a\" b")]
+    {
+        assert_rows(&create_files(cell), "", json!([{"id": 0, "a": expected}])).await;
+    }
+    let files = create_files(r#""say ""no""""#);
+    assert_refused(&files, "", "can be text or quoting").await;
+    assert_rows(&files, "--quote=\"", json!([{"id": 0, "a": r#"say "no""#}])).await;
+}
+
+#[tokio::test]
+async fn one_placeholder_does_not_make_a_column_a_string() {
+    for (usual_cell, kind, cells) in [
+        ("9", "numeric", &[".5", "-.5", "5.", "<NA>", "-", "?", "(null)", "unknown", "k. A."][..]),
+        ("True", "boolean", &["NULL", "<NA>", "-", "unknown"]),
+    ] {
+        for cell in cells {
+            let files = [create_column_file(&[[usual_cell; 9].as_slice(), &[cell]].concat())];
+            let message = read_one_chunk(&files, json!({})).await.unwrap_err();
+            assert!(
+                message.contains(&format!("line 11: column \"a\" looks {kind}, but {cell:?}")),
+                "{message}"
+            );
+        }
+    }
+    assert_eq!(
+        read_one_chunk(&[create_column_file(&[".5"])], json!({"a": "float"})).await,
+        Ok(json!([{"a": 0.5}]))
+    );
+}
+
+#[test]
+fn a_datetime_field_needs_its_full_width_beside_another_number() {
+    let parse_text = |format, text| {
+        parse_formatted_datetime(&[DatetimeFormat::parse_flag(format).unwrap()], text).unwrap()
+    };
+    for (format, short_text, padded_text) in [
+        ("%m/%d/%Y %H%M", "1/12/2000 130", "1/12/2000 0130"),
+        ("%Y%m%d %H%M%S", "20000112 13000", "20000112 013000"),
+        ("%m%d%y %H:%M", "11200 1:30", "011200 1:30"),
+        ("%m/%d/%Y %H:%M %z", "01/12/00 01:30 +0000", "01/12/2000 01:30 +0000"),
+    ] {
+        assert_eq!(parse_text(format, short_text), None, "{short_text}");
+        assert_eq!(parse_text(format, padded_text), Some(947_640_600_000), "{padded_text}");
+    }
+}
+
+#[tokio::test]
+async fn a_parquet_column_without_values_fixes_no_type() {
+    let columns = [
+        ("vector", Arc::new(StringArray::from(vec!["[1]"])) as ArrayRef),
+        ("a", Arc::new(arrow_array::Float64Array::from(vec![f64::NAN]))),
+    ];
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    let empty_file = InputFile::from_bytes("a.parquet", writer.into_inner().unwrap().into());
+    let files = [empty_file, create_column_file(&["counsel"])];
+    assert_rows(&files, "", json!([{"id": 0}, {"id": 1, "a": "counsel"}])).await;
+}
+
+#[tokio::test]
+async fn unix_milliseconds_in_csv_need_no_flag_unless_they_can_be_a_date() {
+    let flags = r#"--schema={"a":"datetime"}"#;
+    let expected = json!([{"id": 0, "a": "2020-02-03T10:00:00.000Z"}]);
+    assert_rows(&[create_column_file(&["1580724000000"])], flags, expected).await;
+    for cell in ["202002031000", "1580724000"] {
+        assert_refused(&[create_column_file(&[cell])], flags, "--datetime-unit").await;
+    }
+}
+
+#[tokio::test]
+async fn a_cell_of_spaces_in_a_string_column_needs_a_flag() {
+    for cell in [" ", "\u{a0}", "\u{3000}"] {
+        let files = [create_column_file(&["text", cell])];
+        assert_refused(&files, "", "pass --cell-spaces").await;
+        assert_rows(&files, "--cell-spaces=trim", json!([{"id": 0, "a": "text"}, {"id": 1}])).await;
+    }
+}
+
+#[tokio::test]
+async fn a_csv_id_that_a_float_has_rounded_is_refused() {
+    let create_files = |id: &str| [create_file("a.csv", &format!("id;vector\n{id};[1]\n"))];
+    for id in ["9007199254740992.0", "1.2345678901234568e+18", "1e+05", "1,23457E+11"] {
+        assert_refused(&create_files(id), "", "may be rounded").await;
+        assert_rows(&create_files(id), r#"--schema={"id":"string"}"#, json!([{"id": id}])).await;
+    }
+    assert_rows(&create_files("9007199254740991.0"), "", json!([{"id": 9007199254740991u64}])).await;
+    assert_rows(&create_files("12e45"), "", json!([{"id": "12e45"}])).await;
+}
+
+#[tokio::test]
+async fn an_id_in_an_object_needs_a_flag() {
+    let files = create_rows_file(&[r#""_id":{"$oid":"65f0"}"#]);
+    assert_refused(&files, "", r#"--id-column "_id.$oid""#).await;
+    assert_rows(&files, "--id-column=_id.$oid", json!([{"id": "65f0"}])).await;
+}
+
+#[tokio::test]
+async fn a_directory_does_not_replace_the_nulls_of_a_file_that_has_its_column() {
+    for (fields, flags) in [
+        ([r#""matter":null"#, r#""matter":"m8""#], ""),
+        ([r#""md":{"matter":null}"#, r#""md":{"matter":"m8"}"#], "--unnest-column=md"),
+    ] {
+        let files = [rename_file(&create_rows_file(&fields)[0], "matter=m7/a.jsonl")];
+        assert_rows(&files, flags, json!([{"id": 0}, {"id": 1, "matter": "m8"}])).await;
+    }
+}
+
+#[tokio::test]
+async fn one_table_is_equal_or_refused_in_each_dialect_and_locale() {
+    let expected = json!([
+        {"id": 1, "amount": 1500.0, "sent": "2020-02-03T00:00:00.000Z", "note": "Hafþór; \"Lee, Ann\""},
+        {"id": 2, "amount": 0.5, "sent": "2020-12-31T00:00:00.000Z", "note": "a\nb"},
+    ]);
+    for (delimiter, quote) in
+        [(",", "\""), (";", "\""), ("\t", "\""), ("|", "\""), ("\u{14}", "þ"), ("\u{14}", "\"")]
+    {
+        for (amounts, dates, date_format, is_clean) in [
+            (["1500.0", "0.5"], ["2020-02-03", "2020-12-31"], "%F", true),
+            (["1500.0", "0.5"], ["2/3/2020", "12/31/2020"], "%m/%d/%Y", true),
+            (["1,500.00", "0.50"], ["03/02/2020", "31/12/2020"], "%d/%m/%Y", false),
+            (["1.500,0", "0,5"], ["03.02.2020", "31.12.2020"], "%d.%m.%Y", false),
+            (["1\u{202f}500", "0,5"], ["03/02/2020", "31/12/2020"], "%d/%m/%Y", false),
+            (["1’500", "0.5"], ["2020/02/03", "2020/12/31"], "%Y/%m/%d", false),
+        ] {
+            let records = [
+                ["id", "vector", "amount", "sent", "note"],
+                ["1", "[1, 2]", amounts[0], dates[0], expected[0]["note"].as_str().unwrap()],
+                ["2", "[3, 4]", amounts[1], dates[1], "a\nb"],
+            ];
+            let format_cell = |cell: &str| format!("{quote}{}{quote}", cell.replace(quote, &quote.repeat(2)));
+            let text =
+                String::from_iter(records.map(|record| record.map(format_cell).join(delimiter) + "\r\n"));
+            let files = [create_file("a.csv", &text)];
+            let flags = format!(r#"--schema={{"sent":"datetime"}} --datetime-format={date_format}"#);
+            match is_clean {
+                true => assert_rows(&files, &flags, expected.clone()).await,
+                false => assert_refused(&files, &flags, r#"column "amount" looks numeric"#).await,
+            }
+            assert_eq!(read_one_chunk(&files, json!({})).await.is_ok(), date_format == "%F");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_uuid_in_another_spelling_replaces_the_earlier_row() {
+    let id = "0b5c7a52-6d0e-4c0f-9d55-0f4c1a2b3c4d";
+    let files = create_rows_file(&[
+        &format!(r#""id":"{id}","a":1"#),
+        &format!(r#""id":"{}","a":2"#, id.to_uppercase()),
+    ]);
+    assert_eq!(read_one_chunk(&files, json!({"id": "uuid"})).await, Ok(json!([{"a": 2}])));
+}

@@ -1,0 +1,13 @@
+# Decimal commas doubled the dimension of a vector
+
+**Found by.** A model tester of the clients.
+
+**Symptom.** `[0,0512,-0,025]` gave 1,536 integers instead of 768 floats.
+
+**Cause.** The text was split at each comma, and `0512` parsed as a number.
+
+**Fix.** Text without a point is refused if it has a leading zero, `-0`, a space after every second comma, or pairs of one digit and a number above 255. Refusing all text whose parts pair up would refuse every `uint8` vector.
+
+**Cost.** One more pass over vectors without a point.
+
+**Test.** `a_vector_with_decimal_commas_is_refused`.

@@ -1,0 +1,13 @@
+# A load file with an unquoted header was misread
+
+**Found by.** A model tester of the clients.
+
+**Symptom.** `"Lee, Ann"` lost its quotes, and `Hafþór` became `þHafþþórþ`.
+
+**Cause.** The quote was `þ` only if the header started with it.
+
+**Fix.** With U+0014 it is `þ` unless the header starts with `"`. Below an unquoted header, a cell that a writer with the quote `"` would have enclosed needs `--quote`, and so does an enclosed id.
+
+**Cost.** Such files need `--quote`.
+
+**Test.** `a_load_file_with_an_unquoted_header_keeps_its_text`.
