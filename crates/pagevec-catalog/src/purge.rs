@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 pub struct Purge {
     /// The version that committed the last request, or 0.
     pub requested_version: u64,
-    /// What a listing of the bucket has last shown.
-    #[serde(default, rename = "erasure_proof")]
+    /// What a listing of the bucket has last shown. The fields `proof` and `erasure_proof` of earlier releases can be
+    /// false, so they are ignored, and an indexer repeats the listing.
+    #[serde(default, rename = "verified_proof")]
     pub proof: ErasureProof,
     /// Wall-clock time at which `proof` was recorded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -62,19 +63,25 @@ impl Purge {
 
 #[cfg(test)]
 mod tests {
-    use pagevec_storage::{seal, seal_body};
+    use std::collections::BTreeMap;
 
-    use crate::upgrade::decode_head_content;
-    use crate::{Head, Receipts};
+    use super::*;
+
+    #[derive(Serialize)]
+    struct StoredPurge {
+        requested_version: u64,
+        #[serde(flatten)]
+        proofs: BTreeMap<&'static str, ErasureProof>,
+    }
 
     #[test]
-    fn proof_of_a_format_without_the_versioning_probe_is_discarded() {
-        for (format_version, expected_version) in [(6, 0), (7, 5)] {
-            let mut head = Head::<(), ()>::default();
-            head.purge.proof.erased_through_version = 5;
-            let bytes = seal_body("key", format_version, &seal("key", &(head, Receipts::default()))[16..]);
-            let (head, _) = decode_head_content::<(), ()>("name", "key", &bytes, 0).unwrap();
-            assert_eq!(head.purge.proof.erased_through_version, expected_version);
+    fn proofs_of_earlier_releases_are_discarded() {
+        for (field_name, expected_version) in [("proof", 0), ("erasure_proof", 0), ("verified_proof", 5)] {
+            let proof = ErasureProof { purged_version: 5, erased_through_version: 5, ..Default::default() };
+            let stored = StoredPurge { requested_version: 5, proofs: [(field_name, proof)].into() };
+            let purge: Purge =
+                pagevec_storage::unseal("key", &pagevec_storage::seal("key", &stored)).unwrap();
+            assert_eq!((purge.requested_version, purge.proof.erased_through_version), (5, expected_version));
         }
     }
 }

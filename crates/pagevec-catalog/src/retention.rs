@@ -148,7 +148,10 @@ impl PinCache {
                 }
             };
             if !content.artifact_ids.iter().all(|id| retained.referenced_ids.contains(id)) {
-                erased_versions.push((job_id, content.erased_version));
+                // The import of a restored snapshot has no deletes, although its rows are older.
+                let restored_version = pin.original_version.map(|_| pin.erased_version.unwrap_or(0));
+                erased_versions
+                    .push((job_id, content.erased_version.min(restored_version.unwrap_or(u64::MAX))));
             }
         }
         for (head_id, content) in &self.0 {

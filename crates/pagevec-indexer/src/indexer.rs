@@ -11,6 +11,7 @@ use crate::building::run_builder::RunBuilder;
 use crate::building::source::SourceReader;
 use crate::building::worker::{Worker, register_worker};
 use crate::building::worker_pool::WorkerPool;
+use crate::collection::revocation::RevocableTasks;
 use crate::config::IndexerConfig;
 use crate::jobs::JobServices;
 use crate::placement::fleet_monitor::FleetMonitor;
@@ -93,8 +94,11 @@ impl Indexer {
             return indexer;
         }
 
+        let revocable_tasks = Arc::<RevocableTasks>::default();
+        cluster.register_method(&revocable_tasks, RevocableTasks::stop_revoked_tasks);
         register_worker(
             cluster,
+            &revocable_tasks,
             Worker { store, budget, reader, partition_object_bytes: config.partition_object_bytes },
         );
         let validator = Arc::new(Validator {
@@ -147,6 +151,7 @@ impl Indexer {
             placement_summaries: Default::default(),
             states: Default::default(),
             scan_state: Default::default(),
+            revocable_tasks,
         });
         cluster.register_method(&supervisor, async |supervisor, request: Wake| {
             supervisor.wake_namespace(request)

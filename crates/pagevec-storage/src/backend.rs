@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -14,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::{classify_error, classify_swap_error, is_unconfirmed_absence, proves_existence};
+use crate::versioning::RetentionSigns;
 use crate::{StoreError, SwapError};
 
 /// The store's token for one state of an object. S3 uses the ETag, and GCS the generation.
@@ -55,13 +55,12 @@ pub(crate) struct Backend {
     pub paginated_client: Option<Arc<dyn PaginatedListStore>>,
     /// Empty, or ends with a slash.
     pub prefix: String,
-    /// Whether any response has shown that the bucket has or had versioning.
-    pub has_seen_versioning: Arc<AtomicBool>,
+    pub retention_signs: Arc<RetentionSigns>,
 }
 
 impl Backend {
     pub fn in_process(client: Arc<dyn ObjectStore>) -> Self {
-        Self { client, paginated_client: None, prefix: String::new(), has_seen_versioning: Arc::default() }
+        Self { client, paginated_client: None, prefix: String::new(), retention_signs: Arc::default() }
     }
 
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {

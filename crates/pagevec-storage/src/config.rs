@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -16,7 +17,7 @@ use crate::backend::Backend;
 use crate::credential_cache::cache_credentials;
 use crate::response_check::ResponseCheck;
 use crate::session_endpoint::{SessionEndpoint, SessionRouter};
-use crate::versioning::VersioningObserver;
+use crate::versioning::{RetentionSigns, VersioningObserver};
 use crate::{S3Settings, StoreError};
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -115,9 +116,9 @@ impl StoreConfig {
     pub(crate) fn build_backend(&self, connector: impl HttpConnector) -> Result<Backend, StoreError> {
         let (scheme, bucket, prefix) = self.parse_url()?;
         self.check_settings(scheme)?;
-        let has_seen_versioning = Arc::default();
-        let connector =
-            VersioningObserver { inner: connector, has_seen_versioning: Arc::clone(&has_seen_versioning) };
+        let retention_signs = Arc::<RetentionSigns>::default();
+        retention_signs.may_hide_retention.store(scheme != "s3", Ordering::Relaxed);
+        let connector = VersioningObserver { inner: connector, signs: retention_signs.clone() };
         let client = match scheme {
             "s3" => self.build_s3_client(bucket, connector),
             "gs" => self.build_gcs_client(bucket, connector),
@@ -128,7 +129,7 @@ impl StoreConfig {
             tracing::warn!(scheme, "this object store is untested; only s3:// is tested");
         }
         let (client, paginated_client) = client.map_err(|error| self.describe_error(error))?;
-        Ok(Backend { client, paginated_client: Some(paginated_client), prefix, has_seen_versioning })
+        Ok(Backend { client, paginated_client: Some(paginated_client), prefix, retention_signs })
     }
 
     #[expect(clippy::disallowed_methods, reason = "reached only with Credentials::Ambient")]

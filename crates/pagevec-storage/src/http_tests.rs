@@ -369,6 +369,21 @@ async fn version_id_or_delete_marker_shows_a_versioned_bucket() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_provider_that_hides_soft_delete_may_retain_objects() {
+    let may_hide_retention = |backend: &crate::backend::Backend| {
+        backend.retention_signs.may_hide_retention.load(std::sync::atomic::Ordering::Relaxed)
+    };
+    let config = StoreConfig { url: "az://container".into(), ..create_config("s3://bucket") };
+    assert!(may_hide_retention(&config.build_backend(RecordingConnector::default()).unwrap()));
+    for header in [None, Some(("x-goog-generation", "41"))] {
+        let (store, connector) = open_store(200, "", 0);
+        connector.0.lock().header = header;
+        store.get("key", Priority::Head).await.unwrap();
+        assert_eq!(may_hide_retention(store.get_backend()), header.is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn writes_carry_a_checksum_and_the_configured_encryption() {
     let kms = [
         ("AWS_SERVER_SIDE_ENCRYPTION", "aws:kms"),

@@ -94,7 +94,7 @@ impl Store {
         let removes_trailing_dots =
             store.retry_while_congested(StoreError::is_transient, || store.verify_listings()).await?;
         store.state.removes_trailing_dots.store(removes_trailing_dots, Ordering::Relaxed);
-        if store.retry_while_congested(StoreError::is_transient, || store.probe_versioning()).await? {
+        if store.retry_while_congested(StoreError::is_transient, || store.probe_retention()).await? {
             tracing::warn!(store = config.url, "{VERSIONING_MESSAGE}");
         }
         Ok(store)

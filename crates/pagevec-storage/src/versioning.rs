@@ -17,8 +17,17 @@ const VERSIONING_MARKER_KEY: &str = "cluster/versioned";
 
 /// Explains to operators and clients why a versioned bucket gets no erasure proof.
 pub const VERSIONING_MESSAGE: &str = "the bucket has or had versioning, which Object Lock requires, or the object \
-    cluster/versioned declares that it retains deleted objects. Deleted rows can remain in noncurrent object \
-    versions, so no purge raises erased_through_version and --erasure-deadline does not hold";
+    cluster/versioned declares that it retains deleted objects, or it is on GCS or Azure, whose soft delete no response \
+    shows. Deleted rows can remain in noncurrent object versions, so no purge raises erased_through_version and \
+    --erasure-deadline does not hold";
+
+/// What the responses of a store have shown.
+#[derive(Debug, Default)]
+pub(crate) struct RetentionSigns {
+    has_seen_versioning: AtomicBool,
+    /// Whether the provider can retain deleted objects without showing it, as GCS does by default.
+    pub may_hide_retention: AtomicBool,
+}
 
 /// Returns whether the `headers` of a response to `method` show that versioning is enabled or suspended.
 /// GCS sends a generation with and without versioning, so its responses show nothing.
@@ -32,13 +41,15 @@ fn shows_versioning(method: &Method, headers: &HeaderMap) -> bool {
 #[derive(Debug)]
 pub(crate) struct VersioningObserver<T> {
     pub inner: T,
-    pub has_seen_versioning: Arc<AtomicBool>,
+    pub signs: Arc<RetentionSigns>,
 }
 
 impl<T: HttpConnector> HttpConnector for VersioningObserver<T> {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let has_seen_versioning = self.has_seen_versioning.clone();
-        Ok(HttpClient::new(VersioningObserver { inner: self.inner.connect(options)?, has_seen_versioning }))
+        Ok(HttpClient::new(VersioningObserver {
+            inner: self.inner.connect(options)?,
+            signs: self.signs.clone(),
+        }))
     }
 }
 
@@ -48,7 +59,11 @@ impl HttpService for VersioningObserver<HttpClient> {
         let method = request.method().clone();
         let response = self.inner.execute(request).await?;
         if shows_versioning(&method, response.headers()) {
-            self.has_seen_versioning.store(true, Ordering::Relaxed);
+            self.signs.has_seen_versioning.store(true, Ordering::Relaxed);
+        }
+        // GCS also has an S3 endpoint.
+        if response.headers().contains_key("x-goog-generation") {
+            self.signs.may_hide_retention.store(true, Ordering::Relaxed);
         }
         Ok(response)
     }
@@ -56,7 +71,7 @@ impl HttpService for VersioningObserver<HttpClient> {
 
 impl Store {
     fn has_seen_versioning(&self) -> bool {
-        self.get_backend().has_seen_versioning.load(Ordering::Relaxed)
+        self.get_backend().retention_signs.has_seen_versioning.load(Ordering::Relaxed)
     }
 
     async fn has_versioning_marker(&self) -> Result<bool, StoreError> {
@@ -84,6 +99,12 @@ impl Store {
         }
         Ok(is_versioned)
     }
+
+    /// Returns whether the bucket may retain deleted objects: it is versioned, or its provider would not show that.
+    pub async fn probe_retention(&self) -> Result<bool, StoreError> {
+        Ok(self.probe_versioning().await?
+            || self.get_backend().retention_signs.may_hide_retention.load(Ordering::Relaxed))
+    }
 }
 
 #[cfg(test)]
@@ -101,7 +122,7 @@ mod tests {
         let [store, other_store] =
             [1, 2].map(|seed| Store::new(bucket.clone(), Environment::simulated(seed)));
         assert_eq!(store.probe_versioning().await, Ok(false));
-        store.get_backend().has_seen_versioning.store(true, Ordering::Relaxed);
+        store.get_backend().retention_signs.has_seen_versioning.store(true, Ordering::Relaxed);
         assert_eq!(store.probe_versioning().await, Ok(true));
         assert_eq!(other_store.probe_versioning().await, Ok(true));
         assert_eq!(other_store.is_versioned().await, Ok(true));

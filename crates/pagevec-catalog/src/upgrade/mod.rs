@@ -83,8 +83,6 @@ fn upgrade_head<S, I>(head: &mut Head<S, I>, format_version: u32) {
         head.maintenance_due_ms = Some(0);
     }
     if format_version <= 6 {
-        // The proof has ignored noncurrent object versions. An indexer repeats it.
-        head.purge.proof = Default::default();
         imports::add_wildcard_receipt(head);
     }
 }

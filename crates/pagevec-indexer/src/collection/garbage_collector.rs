@@ -11,6 +11,7 @@ use std::time::Duration;
 use pagevec_catalog::{
     ArtifactId, GarbageCollector, ListingStatistics, PinCache, Retained, raise_marker_version,
 };
+use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_serving::Control;
 use pagevec_serving::state::{Head, HeadPair, Manifest};
@@ -19,6 +20,7 @@ use tokio::time::Instant;
 
 use crate::building::artifact_ids::IdAllocator;
 use crate::collection::purge::find_erased_version;
+use crate::collection::revocation::StopRevokedJobs;
 use crate::config::IndexerConfig;
 use crate::scheduling::term::Term;
 
@@ -104,6 +106,7 @@ enum FullCollection {
 
 /// Runs one pass at a time, for as long as there may be garbage.
 pub struct GcSchedule {
+    cluster: Arc<Cluster>,
     term: Arc<Term>,
     grace: Duration,
     erasure_delay_ms: u64,
@@ -130,7 +133,13 @@ pub struct GcSchedule {
 }
 
 impl GcSchedule {
-    pub fn new(config: &IndexerConfig, term: Arc<Term>, head: &Head, cause: TermCause) -> Self {
+    pub fn new(
+        config: &IndexerConfig,
+        cluster: Arc<Cluster>,
+        term: Arc<Term>,
+        head: &Head,
+        cause: TermCause,
+    ) -> Self {
         let now_ms = term.catalog.store.get_environment().get_unix_time_ms();
         let first_write_ms =
             head.log.iter().map(|entry| entry.time_ms).chain(head.unlisted_since_ms).fold(now_ms, u64::min);
@@ -140,6 +149,7 @@ impl GcSchedule {
         let listing_interval =
             (pass_interval * PASSES_PER_LISTING).min(config.erasure_deadline / LISTINGS_PER_ERASURE_DEADLINE);
         Self {
+            cluster,
             term,
             grace: config.gc_grace,
             erasure_delay_ms: config.get_erasure_delay_ms(),
@@ -309,7 +319,12 @@ impl GcSchedule {
             || head.discarded_at_ms.is_some_and(|time_ms| time_ms + self.erasure_delay_ms <= now_ms);
         let listing_kind =
             should_list.then_some(if proves_erasure { ListingKind::Verified } else { ListingKind::Plain });
+        let revocation = (should_list && proves_erasure)
+            .then(|| (StopRevokedJobs::new(term.namespace.name.clone(), head), self.cluster.clone()));
         Some(async move {
+            if let Some((request, cluster)) = revocation {
+                request.send_to_indexers(&cluster).await;
+            }
             let result = state.run_pass(&term, grace, retained, listing_kind, is_in_progress).await;
             if let Err(error) = &result {
                 tracing::warn!(%error, namespace = %term.namespace.name, "garbage collection failed and is tried again");

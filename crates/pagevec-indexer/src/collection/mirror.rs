@@ -277,7 +277,7 @@ impl PassInput {
         let keys = garbage.map(|(part_id, _)| format_mirror_key(namespace, part_id)).collect();
         mirror.store.delete(keys).await?;
         if should_list && self.is_proof_due {
-            state.is_versioned = mirror.store.probe_versioning().await?;
+            state.is_versioned = mirror.store.probe_retention().await?;
         }
         Ok(())
     }

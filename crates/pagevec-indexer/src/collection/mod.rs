@@ -3,3 +3,4 @@
 pub mod garbage_collector;
 pub mod mirror;
 pub mod purge;
+pub mod revocation;

@@ -25,9 +25,11 @@ struct Attempt {
 }
 
 enum Phase {
-    /// The jobs with lower numbers began on a version that may hold purged rows.
+    /// The jobs with lower numbers began on a version that may hold purged rows. So may have the imports that were
+    /// committed up to `clean_head_version`, whose checkpoints outlast their jobs and terms.
     WaitingForJobs {
         first_clean_job_number: u32,
+        clean_head_version: u64,
     },
     Collecting,
     /// The main bucket has no purged row left that a copy could read.
@@ -47,7 +49,8 @@ pub fn is_proof_due(head: &Head) -> bool {
 /// Returns a version such that no artifact that `head` or its `manifest` references holds a row that was deleted
 /// or overwritten up to it.
 pub fn find_erased_version(head: &Head, manifest: &Manifest) -> u64 {
-    if manifest.runs.iter().any(|run| run.info.has_older_basis()) {
+    // The rows of an unfinished restore can be those of an old snapshot.
+    if head.restore.is_some() || manifest.runs.iter().any(|run| run.info.has_older_basis()) {
         return 0;
     }
     let run_versions = manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_version());
@@ -118,15 +121,19 @@ impl PurgeVerifier {
             let purged_version = clean_version.min(head.purge.requested_version);
             self.rewrite_version = None;
             tracing::debug!(purged_version, "no artifact of the current version holds a purged row");
-            let phase = Phase::WaitingForJobs { first_clean_job_number: next_job_number };
+            let phase = Phase::WaitingForJobs {
+                first_clean_job_number: next_job_number,
+                clean_head_version: head.version,
+            };
             self.attempt = Some(Attempt { purged_version, phase });
         }
         let &mut Attempt { purged_version, ref mut phase } = self.attempt.as_mut()?;
-        if let Phase::WaitingForJobs { first_clean_job_number } = *phase
+        if let Phase::WaitingForJobs { first_clean_job_number, clean_head_version } = *phase
+            && list_committed_imports(head).all(|(_, commit)| commit.version > clean_head_version)
             && oldest_running_job_number.is_none_or(|number| number >= first_clean_job_number)
         {
-            // One of those jobs has added a run with a stale basis.
-            if has_purged_runs(manifest, purged_version) {
+            // One of those jobs has added a run with a stale basis, or its copy of a splitter.
+            if find_erased_version(head, manifest) < purged_version {
                 self.attempt = None;
                 self.rewrite_version = Some(purged_version);
                 return None;

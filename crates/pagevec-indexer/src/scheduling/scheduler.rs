@@ -31,7 +31,7 @@ use crate::validation::{SearchLimits, ValidationSet};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The head is read at least this often during a term, in case a notification was lost.
-const MAX_SLEEP: Duration = Duration::from_secs(10);
+pub const MAX_SLEEP: Duration = Duration::from_secs(10);
 
 pub struct Scheduler {
     services: Arc<JobServices>,
@@ -91,7 +91,13 @@ impl Scheduler {
             job_kinds: create_job_kinds(),
             running_jobs: RunningJobs::new(term.catalog.store.get_environment().clone()),
             gc_passes: JoinSet::new(),
-            gc_schedule: GcSchedule::new(&services.config, term.clone(), head, cause),
+            gc_schedule: GcSchedule::new(
+                &services.config,
+                services.cluster.clone(),
+                term.clone(),
+                head,
+                cause,
+            ),
             mirror_passes: JoinSet::new(),
             mirror_schedule: MirrorSchedule::new(term.clone(), services.cluster.clone(), mirror_repair, head),
             purge_verifier: PurgeVerifier::default(),
@@ -193,7 +199,7 @@ impl Scheduler {
         ) {
             // The probe follows the deletions, because versioning can be enabled at any time.
             let is_bucket_versioned =
-                self.term.catalog.store.probe_versioning().await? || self.mirror_schedule.is_versioned();
+                self.term.catalog.store.probe_retention().await? || self.mirror_schedule.is_versioned();
             let control = Control::RecordErasure { job_id: self.term.id, proof, is_bucket_versioned };
             self.term.commit_control(control).await?;
             return Ok(Some(now));

@@ -35,6 +35,7 @@ use self::head_scan::ScanState;
 use crate::collection::garbage_collector::{TermCause, find_listing_time};
 use crate::collection::mirror::{MirrorRepair, is_mirror_adoption_due};
 use crate::collection::purge::is_proof_due;
+use crate::collection::revocation::RevocableTasks;
 use crate::jobs::JobServices;
 use crate::placement::fleet_monitor::SETTLING_DELAY_DIVISOR;
 use crate::placement::rebalancer::is_placement_due;
@@ -102,6 +103,7 @@ pub struct Supervisor {
     /// From the last head that this node has read of each namespace with an index.
     pub placement_summaries: Mutex<BTreeMap<String, Option<PlacementSummary>>>,
     pub scan_state: ScanState,
+    pub revocable_tasks: Arc<RevocableTasks>,
 }
 
 impl Supervisor {
@@ -330,7 +332,9 @@ impl Supervisor {
             admission,
         )
         .await?;
-        if let Err(error) = scheduler.run_until_idle(&state.changed).await {
+        let maintenance = scheduler.run_until_idle(&state.changed);
+        if let Err(error) = self.revocable_tasks.run_task(namespace.name.clone(), term_id, maintenance).await
+        {
             // If another leader has completed a purge meanwhile, uploads of this term may have followed its listing.
             // Any control operation leads to another one.
             let head = self.catalog.head_reader.confirm_head(namespace).await;

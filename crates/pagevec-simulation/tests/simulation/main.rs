@@ -34,6 +34,7 @@ mod restores;
 mod retention;
 mod retries;
 mod review_queries;
+mod row_holders;
 mod seeds;
 mod selective_exports;
 mod shared_commits;

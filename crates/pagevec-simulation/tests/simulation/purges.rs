@@ -10,7 +10,7 @@ use super::import_order::{ROWS_PART, block_reads, fail_flushes, stop_import_publ
 use super::retention::index_marker_row;
 use super::*;
 
-const MARKER_VECTOR: [f32; 4] = [0.375, -811.5, 92.25, 7013.125];
+pub(super) const MARKER_VECTOR: [f32; 4] = [0.375, -811.5, 92.25, 7013.125];
 
 pub(super) fn contains_marker(simulation: &Simulation) -> bool {
     let message_pack = MARKER_VECTOR.map(|value| [&[0xca], &value.to_be_bytes()[..]].concat()).concat();
@@ -147,7 +147,7 @@ fn no_basis_or_splitter_keeps_the_vector_of_purged_duplicates() {
 }
 
 /// Returns the least distance from [`MARKER_VECTOR`] to a center in any stored splitter.
-fn measure_center_distance(simulation: &Simulation) -> f32 {
+pub(super) fn measure_center_distance(simulation: &Simulation) -> f32 {
     #[derive(serde::Deserialize)]
     struct Frame {
         center: Vec<f32>,

@@ -37,7 +37,11 @@ async fn deduplicate_parts(part_count: u32, worker_memory_bytes: u64) -> (u64, u
     let cluster = Cluster::start(config, store.clone(), environment.clone(), transport).await.unwrap();
     let budget = Arc::new(MemoryBudget::new(worker_memory_bytes));
     let reader = SourceReader { environment: environment.clone(), budget: budget.clone() };
-    register_worker(&cluster, Worker { store: store.clone(), budget, reader, partition_object_bytes: 4000 });
+    register_worker(
+        &cluster,
+        &Arc::default(),
+        Worker { store: store.clone(), budget, reader, partition_object_bytes: 4000 },
+    );
     cluster.join().await.unwrap();
 
     let artifacts = Artifacts::new(&store, &"name".into(), Priority::Background);

@@ -14,7 +14,9 @@ mod train;
 
 use std::sync::Arc;
 
-use pagevec_cluster::Cluster;
+use pagevec_catalog::get_epoch;
+use pagevec_cluster::{Cluster, Rpc};
+use pagevec_error::Result;
 
 pub use self::build::BuildRun;
 pub use self::context::{StepHeader, Worker};
@@ -29,18 +31,35 @@ pub use self::split_keys::ChooseKeySplit;
 pub use self::train::{
     MIN_SAMPLE_ROW_COUNT, RefitSplitter, SampleRequest, TrainBasis, TrainPartitioner, choose_sampled_sources,
 };
+use crate::collection::revocation::RevocableTasks;
 
-pub fn register_worker(cluster: &Cluster, worker: Worker) {
+pub fn register_worker(cluster: &Cluster, tasks: &Arc<RevocableTasks>, worker: Worker) {
     let worker = &Arc::new(worker);
-    cluster.register_method(worker, build::build_run);
-    cluster.register_method(worker, partition::partition_rows);
+    register_uploading_step(cluster, tasks, worker, build::build_run, |request| &request.header);
+    register_uploading_step(cluster, tasks, worker, partition::partition_rows, |request| &request.header);
+    register_uploading_step(cluster, tasks, worker, train::train_partitioner, |request| &request.header);
+    register_uploading_step(cluster, tasks, worker, train::refit_splitter, |request| &request.header);
+    register_uploading_step(cluster, tasks, worker, deduplicate::partition_ids, |request| &request.header);
     cluster.register_method(worker, mirror::copy_to_mirror);
     cluster.register_method(worker, scan::scan_rows);
     cluster.register_method(worker, split_keys::choose_key_split);
     cluster.register_method(worker, train::train_basis);
-    cluster.register_method(worker, train::train_partitioner);
-    cluster.register_method(worker, train::refit_splitter);
     cluster.register_method(worker, deduplicate::describe_parts);
-    cluster.register_method(worker, deduplicate::partition_ids);
     cluster.register_method(worker, deduplicate::find_duplicates);
+}
+
+/// Registers a step that stores an artifact, and so must end with the job whose epoch that has.
+fn register_uploading_step<R: Rpc, F: Future<Output = Result<R::Reply>> + Send + 'static>(
+    cluster: &Cluster,
+    tasks: &Arc<RevocableTasks>,
+    worker: &Arc<Worker>,
+    run_step: impl Fn(Arc<Worker>, R) -> F + Send + Sync + 'static,
+    get_header: fn(&R) -> &StepHeader,
+) {
+    let worker = worker.clone();
+    cluster.register_method(tasks, move |tasks, request| {
+        let StepHeader { namespace, output_id, .. } = get_header(&request).clone();
+        let step = run_step(worker.clone(), request);
+        async move { tasks.run_task(namespace, get_epoch(output_id), step).await }
+    });
 }
