@@ -102,6 +102,8 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Snapshots, restorable deletions, copies and purges](pinned-versions.md)
 - [Retaining and deleting objects by reference](garbage-collection.md)
 - [What an erasure proof covers](erasure-proofs.md)
+- [The holders of rows that a proof has missed](row-holders.md)
+- [One definition of a complete version](complete-versions.md)
 - [A release names the version of its snapshot](snapshot-release.md)
 
 ## Import and export

@@ -38,7 +38,7 @@ class Event:
 
     @property
     def has_unknown_outcome(self) -> bool:
-        return self.status is None or self.response.get("code") == "outcome_unknown"
+        return self.status is None or self.response.get("code") in ("outcome_unknown", "write_discarded")
 
     @property
     def reads_named_snapshot(self) -> bool:

@@ -1,68 +1,82 @@
-//! Finds the newest version of which a bucket has every object. See `journal/backups.md`.
+//! Decides what a recovery can keep of a bucket that lacks objects. See `journal/complete-versions.md`.
 
 use std::cmp::Reverse;
 
-use pagevec_storage::{Store, StoreError};
+use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, unseal};
 use rustc_hash::FxHashSet;
 use serde::de::DeserializeOwned;
 
-use crate::recovery::check_artifacts;
 use crate::{
-    ArtifactId, Head, HeadContent, JobKind, Manifest, PublicationKind, Receipts, format_part_key, get_epoch,
-    list_artifacts,
+    ArtifactId, Head, HeadContent, IdempotencyArchive, IdempotencyRecord, InlineRecords, Manifest, Pin,
+    PublicationKind, Receipts, format_part_key, get_epoch, list_artifacts, parse_artifact_id, read_manifest,
 };
 
 /// One listing of the artifacts of a namespace.
-pub(crate) struct StoredObjects<'a, P, R> {
+pub(crate) struct StoredObjects<'a, R> {
     store: &'a Store,
     namespace: &'a str,
-    ids: FxHashSet<ArtifactId>,
     keys: FxHashSet<String>,
-    list_import_parts: P,
     count_run_parts: fn(&R) -> u32,
 }
 
-impl<'a, P, R: Clone + PartialEq + DeserializeOwned> StoredObjects<'a, P, R> {
+impl<'a, R: Clone + PartialEq + DeserializeOwned> StoredObjects<'a, R> {
     /// Takes the parameters of [`crate::recover_head`].
     pub async fn list_objects(
         store: &'a Store,
         namespace: &'a str,
-        list_import_parts: P,
         count_run_parts: fn(&R) -> u32,
     ) -> Result<Self, StoreError> {
         let (artifacts, _) = list_artifacts(store, namespace, 0, |_| true).await?;
-        let ids = artifacts.keys().copied().collect();
-        let keys = artifacts.into_values().flatten().collect();
-        Ok(Self { store, namespace, ids, keys, list_import_parts, count_run_parts })
+        Ok(Self { store, namespace, keys: artifacts.into_values().flatten().collect(), count_run_parts })
     }
 
-    /// Returns the key of an object that `head` needs and the bucket lacks. It ignores pins.
-    pub async fn find_missing_key<S, I>(&self, head: &Head<S, I>) -> Result<Option<String>, StoreError>
-    where
-        P: Fn(&Head<S, I>) -> Vec<(ArtifactId, u32)>,
-    {
-        let manifest: Manifest<R> = match check_artifacts(self.store, self.namespace, head, &self.ids).await {
+    /// Returns the epochs of the listed artifacts.
+    pub fn list_epochs(&self) -> FxHashSet<u64> {
+        self.keys.iter().filter_map(|key| parse_artifact_id(key)).map(get_epoch).collect()
+    }
+
+    /// Returns the key of `part` of the artifact `id`, if the bucket lacks it.
+    pub fn find_missing_part(&self, (id, part): (ArtifactId, u32)) -> Option<String> {
+        Some(format_part_key(self.namespace, id, part)).filter(|key| !self.keys.contains(key))
+    }
+
+    /// Returns the key of an object that the rows of `head` need and the bucket lacks.
+    pub async fn find_missing_key<S, I>(&self, head: &Head<S, I>) -> Result<Option<String>, StoreError> {
+        let manifest: Manifest<R> = match read_manifest(self.store, self.namespace, head).await {
             Err(StoreError::NotFound { key }) => return Ok(Some(key)),
             result => result?,
         };
+        // No row depends on an archive. The next import reports a lost one of receipts.
+        let is_archive = |id: &ArtifactId| {
+            head.import_receipts.archives.iter().any(|archive| archive.id == *id)
+                || head.idempotency_archives.iter().any(|archive| archive.id == *id)
+        };
+        let ids = head.list_artifact_ids().chain(manifest.list_artifact_ids()).filter(|id| !is_archive(id));
         let run_parts = manifest
             .runs
             .iter()
-            .flat_map(|run| (0..(self.count_run_parts)(&run.info)).map(|part| (run.id, part)));
-        let parts = run_parts.chain((self.list_import_parts)(head));
-        let mut keys = parts.map(|(id, part)| format_part_key(self.namespace, id, part));
-        Ok(keys.find(|key| !self.keys.contains(key)))
+            .flat_map(|run| (1..(self.count_run_parts)(&run.info)).map(|part| (run.id, part)));
+        Ok(ids.map(|id| (id, 0)).chain(run_parts).find_map(|part| self.find_missing_part(part)))
     }
 
-    /// Returns the newest complete version up to `source` that one of `candidates` has, or a prefix of its log.
+    /// Like [`Self::find_missing_key`], for the version of `pin`.
+    pub async fn find_missing_key_of_pin<S: DeserializeOwned, I: DeserializeOwned>(
+        &self,
+        pin: &Pin,
+    ) -> Result<Option<String>, StoreError> {
+        match pin.read_head::<S, I>(self.store, self.namespace).await {
+            Err(StoreError::NotFound { key }) => Ok((!pin.may_lack_head).then_some(key)),
+            result => self.find_missing_key(&result?).await,
+        }
+    }
+
+    /// Returns the newest complete version up to `source` that one of `candidates` has, or a prefix of its log. Its
+    /// imports can be newer than that prefix.
     pub async fn find_complete_version<S: Clone, I: Clone>(
         &self,
         source: &Head<S, I>,
         mut candidates: Vec<HeadContent<S, I>>,
-    ) -> Result<Option<(Head<S, I>, Receipts)>, StoreError>
-    where
-        P: Fn(&Head<S, I>) -> Vec<(ArtifactId, u32)>,
-    {
+    ) -> Result<Option<(Head<S, I>, Receipts)>, StoreError> {
         // No recovery undoes the deletion of a namespace, or deletes one.
         candidates.retain(|(head, _)| {
             head.version <= source.version
@@ -71,9 +85,9 @@ impl<'a, P, R: Clone + PartialEq + DeserializeOwned> StoredObjects<'a, P, R> {
         });
         candidates.sort_by_key(|(head, _)| Reverse(head.version));
         let now_ms = self.store.get_environment().get_unix_time_ms();
-        for (head, mut receipts) in candidates {
+        for (head, receipts) in candidates {
             let mut head = Head::clone(&head);
-            self.truncate_log(&mut head, &mut receipts, now_ms);
+            self.truncate_log(&mut head);
             if self.find_missing_key(&head).await?.is_some() {
                 continue;
             }
@@ -84,37 +98,63 @@ impl<'a, P, R: Clone + PartialEq + DeserializeOwned> StoredObjects<'a, P, R> {
             head.jobs.retain(|job| job.get_pin().is_none());
             head.jobs.extend(source.jobs.iter().filter(|job| job.get_pin().is_some()).cloned());
             head.jobs.sort_by_key(|job| job.id);
+            head.lost_snapshots = source.lost_snapshots.clone();
+            head.backup_marks = source.backup_marks.clone();
+            head.unversioned_release_keys = source.unversioned_release_keys.clone();
+            head.promotion_number = source.promotion_number;
             return Ok(Some((head, receipts)));
         }
         Ok(None)
     }
 
     /// Returns `head` to the version before its first missing log object, if only writes have changed its rows since.
-    /// Drops the missing idempotency archives too.
-    fn truncate_log<S, I>(&self, head: &mut Head<S, I>, receipts: &mut Receipts, now_ms: u64) {
-        if let Some(end_version) =
-            head.log.iter().find(|entry| !self.ids.contains(&entry.id)).map(|entry| entry.version)
-        {
-            let has_replaced_rows = head.publications.iter().any(|publication| {
-                publication.version >= end_version
-                    && matches!(publication.kind, PublicationKind::Import | PublicationKind::Restore)
-            });
-            let has_import = head.jobs.iter().any(|job| matches!(job.kind, JobKind::Import(_)));
-            let is_first_content = head.index.is_none() && head.log[0].version == end_version;
-            if has_replaced_rows || has_import || is_first_content {
-                return;
+    fn truncate_log<S, I>(&self, head: &mut Head<S, I>) {
+        let first_missing = head.log.iter().find(|entry| self.find_missing_part((entry.id, 0)).is_some());
+        let Some(end_version) = first_missing.map(|entry| entry.version) else { return };
+        let has_replaced_rows = head.publications.iter().any(|publication| {
+            publication.version >= end_version
+                && matches!(publication.kind, PublicationKind::Import | PublicationKind::Restore)
+        });
+        let is_first_content = head.index.is_none() && head.log[0].version == end_version;
+        if has_replaced_rows || is_first_content {
+            return;
+        }
+        head.log.retain(|entry| entry.version < end_version);
+        head.version = end_version - 1;
+        head.recovered_version = head.recovered_version.map(|version| version.min(head.version));
+    }
+
+    /// Leaves `head` and `inline` with the idempotency records of the versions up to that of `head`: the repetition of a
+    /// discarded write must be executed, and that of any other must not. Returns the keys of the missing archives.
+    pub async fn recover_idempotency_records<S, I>(
+        &self,
+        head: &mut Head<S, I>,
+        inline: &mut InlineRecords,
+    ) -> Result<Vec<String>, StoreError> {
+        let (mut records, mut missing_keys) = (Vec::new(), Vec::new());
+        for archive in std::mem::take(&mut head.idempotency_archives) {
+            if let Some(key) = self.find_missing_part((archive.id, 0)) {
+                missing_keys.push(key);
+                inline.record_missing_archive(&archive);
+            } else if get_epoch(archive.id) <= head.version {
+                head.idempotency_archives.push(archive);
+            } else {
+                records.extend(self.read_records(&archive).await?);
             }
-            head.log.retain(|entry| entry.version < end_version);
-            head.version = end_version - 1;
-            head.recovered_version = head.recovered_version.map(|version| version.min(head.version));
         }
-        // The repetition of a discarded write must not get its first result.
-        receipts.idempotency.records.retain(|record| record.version <= head.version);
-        let archive_count = head.idempotency_archives.len();
-        head.idempotency_archives
-            .retain(|archive| get_epoch(archive.id) <= head.version && self.ids.contains(&archive.id));
-        if head.idempotency_archives.len() < archive_count {
-            receipts.idempotency.unrecorded_through_ms = Some(now_ms);
-        }
+        records.append(&mut inline.records);
+        records.retain(|record| record.version <= head.version);
+        records.sort_by_key(|record| record.version);
+        inline.records = records;
+        Ok(missing_keys)
+    }
+
+    async fn read_records(&self, archive: &IdempotencyArchive) -> Result<Vec<IdempotencyRecord>, StoreError> {
+        let key = format_part_key(self.namespace, archive.id, 0);
+        retry_on_corruption(StoreError::is_corrupt, || async {
+            let object = self.store.get(&key, Priority::Head).await?;
+            unseal(&key, &object.ok_or_else(|| StoreError::NotFound { key: key.clone() })?.0)
+        })
+        .await
     }
 }

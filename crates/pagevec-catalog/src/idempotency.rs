@@ -113,6 +113,18 @@ pub struct InlineRecords {
     /// Like `unrecorded_through_ms`, only for keyless requests other than writes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unrecorded_controls_through_ms: Option<u64>,
+    /// Wall-clock time up to which a recovery may have lost the records of keys.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unrecorded_keys_through_ms: Option<u64>,
+}
+
+impl InlineRecords {
+    /// Records that a recovery has dropped `archive`, whose object is missing.
+    pub(crate) fn record_missing_archive(&mut self, archive: &IdempotencyArchive) {
+        let find_time = |has_key| archive.may_hold_records(has_key).then_some(archive.time_ms);
+        self.evicted_through_ms = self.evicted_through_ms.max(find_time(false));
+        self.unrecorded_keys_through_ms = self.unrecorded_keys_through_ms.max(find_time(true));
+    }
 }
 
 /// An artifact of one part, which holds a sorted list of records.

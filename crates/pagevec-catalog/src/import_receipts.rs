@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArtifactId, Head};
+use crate::{ArtifactId, HISTORY_FEATURE, Head, get_epoch};
 
 /// What the committer needs to recognize a repeated import.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,10 @@ pub struct ImportReceipts {
     pub wildcard_version: Option<u64>,
     /// The last committed import, unless a write has followed it.
     pub repeatable_import: Option<RepeatableImport>,
+    /// No confirmation below this version is valid. A restore or a recovery has then brought back receipts whose
+    /// versions may have confirmed an import before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_confirmation_version: Option<u64>,
 }
 
 /// An artifact of one part, which maps content digests to their [`ImportReceipt`].
@@ -24,7 +28,7 @@ pub struct ReceiptArchive {
     pub id: ArtifactId,
     /// The import of all its receipts, until that is published or discarded.
     pub pending_job_id: Option<u64>,
-    /// Whether that import needed a confirmation.
+    /// Whether an import of its receipts needed a confirmation.
     pub is_confirmed: bool,
     /// Whether that import has ended without a publication.
     pub was_discarded: bool,
@@ -76,9 +80,30 @@ impl<S, I> Head<S, I> {
     /// Replaces the receipts with those of `pinned`. Its unpublished imports count as discarded: it lacks their rows, but
     /// has the deletes that followed their commits.
     pub fn restore_import_receipts(&mut self, pinned: &Self) {
-        self.import_receipts = ImportReceipts { repeatable_import: None, ..pinned.import_receipts.clone() };
-        for archive in &mut self.import_receipts.archives {
+        let replaced = std::mem::replace(&mut self.import_receipts, pinned.import_receipts.clone());
+        let receipts = &mut self.import_receipts;
+        receipts.repeatable_import = None;
+        receipts.min_confirmation_version =
+            receipts.min_confirmation_version.max(replaced.min_confirmation_version);
+        for archive in &mut receipts.archives {
             archive.was_discarded |= archive.pending_job_id.take().is_some();
+        }
+        if replaced
+            .archives
+            .iter()
+            .any(|archive| archive.is_confirmed && get_epoch(archive.id) > pinned.version)
+        {
+            self.revoke_import_confirmations();
+        }
+    }
+
+    /// Makes each repeated import need a confirmation that no client can have sent before this version.
+    pub fn revoke_import_confirmations(&mut self) {
+        let receipts = &mut self.import_receipts;
+        receipts.repeatable_import = None;
+        if !receipts.archives.is_empty() || receipts.wildcard_version.is_some() {
+            receipts.min_confirmation_version = Some(self.version);
+            self.features.writer.insert(HISTORY_FEATURE.to_owned());
         }
     }
 }

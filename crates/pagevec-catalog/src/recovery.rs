@@ -16,8 +16,8 @@ use crate::head_history::read_head_history;
 use crate::head_store::decode_head_content;
 use crate::upgrade::{COPY_ARTIFACT_NONCE, UpgradeImports};
 use crate::{
-    ArtifactId, Head, HeadContent, JobKind, Manifest, Pin, format_head_copy_key, format_head_key,
-    format_part_key, get_epoch, get_nonce, list_artifacts, read_manifest,
+    ArtifactId, HISTORY_FEATURE, Head, HeadContent, JobKind, LostSnapshot, Pin, Purge, format_head_copy_key,
+    format_head_key, get_epoch, get_nonce, list_artifacts,
 };
 
 /// A commit in progress looks like a lost version, until it swaps the copy or deletes its log object.
@@ -35,8 +35,25 @@ pub struct Recovery {
     pub version: u64,
     /// The snapshots and exports of `source_version` that were released, because their objects are missing.
     pub released_pins: Vec<Pin>,
-    /// The uncommitted imports of `source_version` that were cancelled, because later versions may be discarded.
+    /// The imports that were cancelled: those that lack an object, and those that are uncommitted in `source_version`,
+    /// unless they have no part and no version is discarded.
     pub cancelled_import_ids: Vec<u64>,
+    /// The version of a purge request after `source_version`. Deletes that it was meant for may be discarded.
+    pub discarded_purge_version: Option<u64>,
+    /// The keys of the missing archives of idempotency records.
+    pub missing_archive_keys: Vec<String>,
+}
+
+/// What a recovery does to the imports of its head. It restarts the build of every other committed one.
+pub struct ImportRecovery {
+    /// The imports that lack an object.
+    pub incomplete_ids: Vec<u64>,
+    /// The epochs of the stored artifacts.
+    pub stored_epochs: FxHashSet<u64>,
+    /// The last version that is kept, if later ones may be discarded.
+    pub last_kept_version: Option<u64>,
+    /// The wall-clock time.
+    pub time_ms: u64,
 }
 
 /// The reason why [`recover_head`] has not replaced the head.
@@ -72,6 +89,20 @@ pub enum RecoveryError {
          discard every write and delete after version {complete_version}"
     )]
     IncompleteVersion { source_version: u64, key: String, complete_version: u64 },
+    #[error(
+        "the committed import {import_id} references the missing object {key}: restore that object, or pass \
+         --accept-data-loss to cancel the import"
+    )]
+    IncompleteImport { import_id: u64, key: String },
+    #[error(
+        "the object {key}, which has the idempotency records of recent writes, is missing: restore it, or pass \
+         --accept-data-loss to answer the writes that may repeat one of those with outcome_unknown, until they expire"
+    )]
+    MissingArchive { key: String },
+    #[error("{}", Vec::from_iter(.0.iter().map(ToString::to_string)).join("; furthermore, "))]
+    SeveralLosses(Vec<RecoveryError>),
+    #[error("cannot read the writes that followed the commit of an import: {message}")]
+    UnreadableImport { message: String },
     #[error("the head changed during the recovery, so the namespace may be working again")]
     Conflict,
     #[error(transparent)]
@@ -166,16 +197,15 @@ async fn inspect_namespace<S: Serialize + DeserializeOwned, I: Serialize + Upgra
 /// Publishes the newest content among the head and its copies as a new version. Nodes may be running. Unless the copy
 /// has that content and no artifact is newer, this requires `accepts_data_loss`, and newer objects become garbage.
 /// If that content lacks an object, it also requires `accepts_data_loss`, and publishes the newest complete version.
-/// `list_import_parts` returns the artifact id and the part of each object that the imports of a head require.
-/// `reset_imports` makes the imports of the new head independent of the objects that discarded versions have added to
-/// them. It gets the wall-clock time, and returns the ids of the imports that it removes.
+/// Without that flag, the error names every loss. `list_import_parts` returns the artifact id and the part of each object
+/// that the committed imports of a head require. `recover_imports` returns the ids of the imports that it removes.
 pub async fn recover_head<S, I, R>(
     store: &Store,
     namespace: &str,
     accepts_data_loss: bool,
-    list_import_parts: impl Fn(&Head<S, I>) -> Vec<(ArtifactId, u32)>,
+    list_import_parts: impl AsyncFnOnce(&Head<S, I>) -> Result<Vec<(ArtifactId, u32)>, RecoveryError>,
     count_run_parts: fn(&R) -> u32,
-    reset_imports: impl FnOnce(&mut Head<S, I>, u64) -> Vec<u64>,
+    recover_imports: impl FnOnce(&mut Head<S, I>, ImportRecovery) -> Vec<u64>,
 ) -> Result<Recovery, RecoveryError>
 where
     S: Clone + Serialize + DeserializeOwned,
@@ -201,30 +231,64 @@ where
         mut possible_loss,
     } = inspection;
     let mut head = Head::clone(&source);
-    let objects = StoredObjects::list_objects(store, namespace, &list_import_parts, count_run_parts).await?;
+    let objects = StoredObjects::list_objects(store, namespace, count_run_parts).await?;
     if let Some(key) = objects.find_missing_key(&source).await? {
-        let mut candidates = vec![current.content.clone(), copy.content.clone()];
+        let mut candidates = vec![(source.clone(), receipts), current.content.clone(), copy.content.clone()];
         candidates.extend(read_head_history(store, namespace).await?);
-        if let Some((complete, complete_receipts)) =
-            objects.find_complete_version(&source, candidates).await?
-        {
-            let complete_version = complete.version;
-            possible_loss = Some(RecoveryError::IncompleteVersion {
-                source_version: source.version,
-                key,
-                complete_version,
-            });
-            head = Head { swap_id: source.swap_id, ..complete };
-            receipts = complete_receipts;
-        }
-    }
-    if let Some(error) = possible_loss.take_if(|_| !accepts_data_loss) {
-        return Err(error);
+        let Some((complete, complete_receipts)) = objects.find_complete_version(&source, candidates).await?
+        else {
+            let error = RecoveryError::MissingObject { source_version: source.version, key };
+            return Err(possible_loss.filter(|_| !accepts_data_loss).unwrap_or(error));
+        };
+        let (source_version, complete_version) = (source.version, complete.version);
+        possible_loss = Some(RecoveryError::IncompleteVersion { source_version, key, complete_version });
+        head = Head { swap_id: source.swap_id, ..complete };
+        receipts = complete_receipts;
     }
     let source_version = head.version;
+    let last_kept_version = possible_loss.is_some().then_some(source_version);
+    let mut losses = Vec::from_iter(possible_loss);
+    let mut incomplete_ids = Vec::new();
+    for part in list_import_parts(&head).await? {
+        let import_id = get_epoch(part.0);
+        if let Some(key) = objects.find_missing_part(part).filter(|_| !incomplete_ids.contains(&import_id)) {
+            // Its cancellation could delete the namespace.
+            if head.is_provisional {
+                return Err(RecoveryError::MissingObject { source_version, key });
+            }
+            incomplete_ids.push(import_id);
+            losses.push(RecoveryError::IncompleteImport { import_id, key });
+        }
+    }
+    let mut released_pins = Vec::new();
+    for job in head.jobs.clone() {
+        if let Some(pin) = job.get_pin()
+            && let Some(key) = objects.find_missing_key_of_pin::<S, I>(pin).await?
+        {
+            losses.push(RecoveryError::IncompletePin { pinned_version: pin.version, key });
+            head.jobs.retain(|other| other.id != job.id);
+            if let Some(name) = pin.name.clone().filter(|_| job.expires_at_ms.is_none()) {
+                let original_version = pin.original_version.unwrap_or(pin.version);
+                head.lost_snapshots.push(LostSnapshot { name, original_version });
+                head.features.writer.insert(HISTORY_FEATURE.to_owned());
+            }
+            released_pins.push(pin.clone());
+        }
+    }
+    let missing_archive_keys =
+        objects.recover_idempotency_records(&mut head, &mut receipts.idempotency).await?;
+    if let Some(key) = missing_archive_keys.first().cloned() {
+        losses.push(RecoveryError::MissingArchive { key });
+        head.features.writer.insert(HISTORY_FEATURE.to_owned());
+    }
+    if !accepts_data_loss && !losses.is_empty() {
+        return Err(if losses.len() == 1 { losses.remove(0) } else { RecoveryError::SeveralLosses(losses) });
+    }
+    // A proof holds for the bucket that was listed, and a replica can keep what its source has deleted.
+    let requested_version = source.purge.requested_version;
+    head.purge = Purge { requested_version: requested_version.min(source_version), ..Purge::default() };
+    let discarded_purge_version = (requested_version > source_version).then_some(requested_version);
     let commits_in_copy = head.commits_in_copy || current.content.0.commits_in_copy;
-    verify_parts(store, namespace, source_version, &list_import_parts(&head)).await?;
-    let released_pins = verify_references::<S, I, R>(store, namespace, &mut head, accepts_data_loss).await?;
     // The leader's plans may derive from a discarded version.
     head.jobs.retain(|job| !matches!(job.kind, JobKind::Maintenance { .. }));
     // A discarded version may have closed them.
@@ -245,15 +309,24 @@ where
         log_only_until_ms: None,
         ..head
     };
-    let cancelled_import_ids =
-        if possible_loss.is_some() { reset_imports(&mut head, time_ms) } else { Vec::new() };
+    let cancelled_import_ids = recover_imports(
+        &mut head,
+        ImportRecovery { incomplete_ids, stored_epochs: objects.list_epochs(), last_kept_version, time_ms },
+    );
     let content = (Arc::new(head), receipts);
     if copy.content.0.version == 0 {
         raise_marker_version(store, namespace, marker_version).await?;
     }
     let objects = if commits_in_copy { [copy, current] } else { [current, copy] };
     replace_objects(store, namespace, objects, &source, &content).await?;
-    Ok(Recovery { source_version, version, released_pins, cancelled_import_ids })
+    Ok(Recovery {
+        source_version,
+        version,
+        released_pins,
+        cancelled_import_ids,
+        discarded_purge_version,
+        missing_archive_keys,
+    })
 }
 
 /// Stores `content`, which derives from `source`, in both objects. The swap of `first` competes with those of the
@@ -299,85 +372,4 @@ async fn replace_objects<S: Serialize + DeserializeOwned, I: Serialize + Upgrade
         }
     }
     Ok(())
-}
-
-/// Fails if one of `parts`, which `source_version` requires, is missing.
-async fn verify_parts(
-    store: &Store,
-    namespace: &str,
-    source_version: u64,
-    parts: &[(ArtifactId, u32)],
-) -> Result<(), RecoveryError> {
-    let ids = FxHashSet::from_iter(parts.iter().map(|&(id, _)| id));
-    let Some(&first_id) = ids.iter().min() else { return Ok(()) };
-    let (artifacts, _) = list_artifacts(store, namespace, first_id, |id| ids.contains(&id)).await?;
-    for &(id, part) in parts {
-        let key = format_part_key(namespace, id, part);
-        if artifacts.get(&id).is_none_or(|keys| !keys.contains(&key)) {
-            return Err(RecoveryError::MissingObject { source_version, key });
-        }
-    }
-    Ok(())
-}
-
-/// Fails if an artifact that `head` references is missing. With `releases_pins`, removes and returns the pins that
-/// lack an artifact, instead of failing for them.
-async fn verify_references<
-    S: DeserializeOwned,
-    I: UpgradeImports,
-    R: Clone + PartialEq + DeserializeOwned,
->(
-    store: &Store,
-    namespace: &str,
-    head: &mut Head<S, I>,
-    releases_pins: bool,
-) -> Result<Vec<Pin>, RecoveryError> {
-    let mut stored_ids = FxHashSet::<ArtifactId>::default();
-    let record_id = |id| {
-        stored_ids.insert(id);
-        false
-    };
-    list_artifacts(store, namespace, 0, record_id).await?;
-    match check_artifacts::<S, I, R>(store, namespace, head, &stored_ids).await {
-        Err(StoreError::NotFound { key }) => {
-            return Err(RecoveryError::MissingObject { source_version: head.version, key });
-        }
-        result => result?,
-    };
-    let pins = Vec::from_iter(head.jobs.iter().filter_map(|job| Some((job.id, job.get_pin()?.clone()))));
-    let mut released_pins = Vec::new();
-    for (job_id, pin) in pins {
-        let result = match pin.read_head(store, namespace).await {
-            Err(StoreError::NotFound { .. }) if pin.may_lack_head => Ok(()),
-            Err(error) => Err(error),
-            Ok(pinned) => check_artifacts::<S, I, R>(store, namespace, &pinned, &stored_ids).await.map(drop),
-        };
-        match result {
-            Err(StoreError::NotFound { .. }) if releases_pins => {
-                head.jobs.retain(|job| job.id != job_id);
-                released_pins.push(pin);
-            }
-            Err(StoreError::NotFound { key }) => {
-                return Err(RecoveryError::IncompletePin { pinned_version: pin.version, key });
-            }
-            result => result?,
-        }
-    }
-    Ok(released_pins)
-}
-
-/// Fails with [`StoreError::NotFound`] if `head` or its manifest references an artifact outside `stored_ids`.
-/// Returns the manifest.
-pub(crate) async fn check_artifacts<S, I, R: Clone + PartialEq + DeserializeOwned>(
-    store: &Store,
-    namespace: &str,
-    head: &Head<S, I>,
-    stored_ids: &FxHashSet<ArtifactId>,
-) -> Result<Manifest<R>, StoreError> {
-    let manifest: Manifest<R> = read_manifest(store, namespace, head).await?;
-    let ids = head.list_artifact_ids().chain(manifest.list_artifact_ids());
-    // The next import reports a lost archive of receipts, and no row depends on it.
-    let is_receipt_archive = |id| head.import_receipts.archives.iter().any(|archive| archive.id == id);
-    let missing_id = ids.filter(|&id| !stored_ids.contains(&id) && !is_receipt_archive(id)).min();
-    missing_id.map_or(Ok(manifest), |id| Err(StoreError::NotFound { key: format_part_key(namespace, id, 0) }))
 }

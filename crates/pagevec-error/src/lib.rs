@@ -18,7 +18,7 @@ pub struct Error {
     pub message: String,
 }
 
-/// The stable error codes. After any code but `OutcomeUnknown`, a write has taken no effect.
+/// The stable error codes. After any code but `OutcomeUnknown` and `WriteDiscarded`, a write has taken no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
@@ -62,6 +62,8 @@ pub enum ErrorCode {
     PartMismatch,
     /// The fleet of the node only reads. The request had no effect, and can succeed after a promotion.
     Standby,
+    /// An earlier attempt with the same idempotency key was committed, but a restore has replaced the rows since.
+    WriteDiscarded,
 }
 
 impl Error {

@@ -19,7 +19,7 @@ use pagevec_storage::seal;
 use serde::{Deserialize, Serialize};
 
 use crate::artifacts::Artifacts;
-use crate::state::{ConflictPolicy, ImportCommit, list_committed_imports};
+use crate::state::{ConflictPolicy, Head, ImportCommit, ROWS_PART, SUMMARY_PART, list_committed_imports};
 use crate::upgrade::{decode_logged_filter, read_write_set};
 use crate::versions::LoadedVersion;
 
@@ -230,4 +230,24 @@ pub async fn read_write_sets(
             Err(Error::new(ErrorCode::CorruptData, message))
         });
     Ok(stored_writes.boxed())
+}
+
+/// Returns the artifact id and the part of the uploads of each committed import, and of its write sets up to the first
+/// missing one.
+pub(crate) async fn list_import_parts(artifacts: &Artifacts, head: &Head) -> Result<Vec<(ArtifactId, u32)>> {
+    let mut parts = Vec::new();
+    for (job_id, commit) in list_committed_imports(head) {
+        let ids = (0..commit.part_count).map(|index| make_artifact_id(job_id, index.into()));
+        parts.extend(ids.flat_map(|id| [(id, ROWS_PART), (id, SUMMARY_PART)]));
+        let mut next_version = commit.write_set_version;
+        while let Some(version) = next_version {
+            let id = make_artifact_id(job_id, FIRST_WRITE_SET_NONCE + version);
+            parts.push((id, 0));
+            next_version = match read_write_set(artifacts, id, commit).await {
+                Err(error) if error.code == ErrorCode::VersionRetired => None,
+                result => result?.previous_version,
+            };
+        }
+    }
+    Ok(parts)
 }

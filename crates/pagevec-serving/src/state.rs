@@ -4,12 +4,10 @@
 
 use std::collections::BTreeSet;
 
-use pagevec_catalog::{ArtifactId, LogEntry, Pin, make_artifact_id};
+use pagevec_catalog::{LogEntry, Pin};
 use pagevec_error::{Error, ErrorCode};
 use pagevec_index::{Extent, RunInfo, Schema, SchemaUpdate};
 use serde::{Deserialize, Serialize};
-
-use crate::later_writes::FIRST_WRITE_SET_NONCE;
 
 /// The object with the rows of an uploaded part of an import.
 pub const ROWS_PART: u32 = 0;
@@ -119,18 +117,6 @@ impl ImportCommit {
     }
 }
 
-/// Returns the artifact id and the part of the uploads and of the newest write set of each committed import.
-pub(crate) fn list_import_parts(head: &Head) -> Vec<(ArtifactId, u32)> {
-    let mut parts = Vec::new();
-    for (job_id, commit) in list_committed_imports(head) {
-        let ids = (0..commit.part_count).map(|index| make_artifact_id(job_id, index.into()));
-        parts.extend(ids.flat_map(|id| [(id, ROWS_PART), (id, SUMMARY_PART)]));
-        let nonce = commit.write_set_version.map(|version| FIRST_WRITE_SET_NONCE + version);
-        parts.extend(nonce.map(|nonce| (make_artifact_id(job_id, nonce), 0)));
-    }
-    parts
-}
-
 /// Returns the job id and the commit of each import that waits for its publication.
 pub fn list_committed_imports(head: &Head) -> impl Iterator<Item = (u64, ImportCommit)> {
     head.jobs.iter().filter_map(|job| match &job.kind {
@@ -177,6 +163,15 @@ pub fn create_missing_job_error(job_id: u64) -> Error {
 
 pub fn create_missing_namespace_error(name: &str) -> Error {
     Error::new(ErrorCode::NamespaceNotFound, format!("namespace {name:?} does not exist"))
+}
+
+/// The response to a repeated key whose request was committed at `version`, which a restore has discarded.
+pub fn create_discarded_write_error(version: u64) -> Error {
+    let message = format!(
+        "this attempt was not applied: the request with this Idempotency-Key was committed at version {version}, but a \
+         restore has replaced the rows since. To apply it again, send it with a new Idempotency-Key"
+    );
+    Error::new(ErrorCode::WriteDiscarded, message)
 }
 
 /// Fails while the namespace `name` is being restored from a backup. Its rows can be those of an old snapshot.

@@ -9,7 +9,9 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::WriteIdentity;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_serving::state::{CopyCall, CopyState, Head, find_import, find_import_commit, list_copies};
+use pagevec_serving::state::{
+    CopyCall, CopyState, Head, create_discarded_write_error, find_import, find_import_commit, list_copies,
+};
 use pagevec_serving::{Artifacts, Control, CopyChange};
 use pagevec_storage::{Priority, seal};
 use xxhash_rust::xxh3::xxh3_64;
@@ -132,6 +134,9 @@ impl NamespaceCopy<'_> {
             let Some(committed) = client.find_earlier_result(self.name, self.identity).await? else {
                 return Ok(None);
             };
+            if head.is_version_discarded(committed.version) {
+                return Err(create_discarded_write_error(committed.version));
+            }
             if let Some(row_count) = committed.get_copied_row_count() {
                 return Ok(Some(CopyOutcome { version: committed.version, row_count }));
             }

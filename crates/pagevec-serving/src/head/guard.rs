@@ -23,10 +23,12 @@ use tokio::sync::{OnceCell, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::fresh_read::{FreshRead, ReadDelay};
+use crate::artifacts::Artifacts;
 use crate::indexer_notifier::IndexerNotifier;
+use crate::later_writes::list_import_parts;
 use crate::namespace::Namespace;
-use crate::state::{Head, HeadPair, ImportState, StoredHead, list_import_parts};
-use crate::write::reset_imports;
+use crate::state::{Head, HeadPair, ImportState, StoredHead};
+use crate::write::recover_imports;
 
 /// The time for which a creation waits for the backfill of the markers, before it lists its own artifacts.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,13 +56,17 @@ pub async fn recover_head(
     name: &str,
     accepts_data_loss: bool,
 ) -> Result<Recovery, RecoveryError> {
+    let artifacts = Artifacts::new(store, &name.into(), Priority::Head);
     let recovery = pagevec_catalog::recover_head::<Schema, ImportState, RunInfo>(
         store,
         name,
         accepts_data_loss,
-        list_import_parts,
+        async |head| {
+            let parts = list_import_parts(&artifacts, head).await;
+            parts.map_err(|error| RecoveryError::UnreadableImport { message: error.message })
+        },
         |run| run.top.part + 1,
-        reset_imports,
+        recover_imports,
     )
     .await?;
     if let Err(error) = pagevec_catalog::raise_marker_version(store, name, recovery.version).await {

@@ -29,11 +29,12 @@ use super::import_receipts::ReceiptUpdate;
 use super::import_reconciler::ImportReconciler;
 use super::log_encoder::LogEncoder;
 use super::log_uploader::find_bulk_write;
-use super::operation::Operation;
+use super::operation::{Control, Operation};
 use super::protocol::{Commit, CommitReply, Committed};
 use super::queue::{
     DrainEstimator, Pending, WRITE_COPY_COUNT, WriteSize, reserve_commit_memory, sort_requests, take_group,
 };
+use super::retention::RetentionChange;
 use super::target_resolver::TargetResolver;
 use super::transfer::{AdmittedWrite, WriteLeases, advance_tracked_bases};
 use crate::artifacts::Artifacts;
@@ -197,7 +198,7 @@ impl Committer {
             };
             advance_tracked_bases(namespace, &stored);
             *waiting = waiting.drain(..).filter_map(|pending| pending.resolve(&stored)).collect();
-            if self.remove_repetitions(namespace, &stored, is_cached, waiting).await.is_err() {
+            if !self.remove_repetitions(namespace, &stored, is_cached, waiting).await {
                 continue;
             }
             sort_requests(waiting);
@@ -242,18 +243,32 @@ impl Committer {
             .max(records.unrecorded_controls_through_ms.filter(|_| is_keyless_control));
         let may_lack_record = identity.is_retry && unrecorded_through_ms >= Some(window_start_ms);
         let repetition = self.idempotency_store.find_repetition(namespace, stored, identity).await?;
-        Ok(repetition.or(may_lack_record.then_some(Repetition::Evicted)))
+        let missing_keys_ms = (records.unrecorded_keys_through_ms)
+            .filter(|_| identity.key_hash.is_some() && changes_rows(operation))
+            .and_then(|time_ms| time_ms.checked_sub(window_start_ms));
+        Ok(match (repetition, missing_keys_ms) {
+            (Some(Repetition::Keyed(record)), _)
+                if changes_rows(operation) && stored.head.is_version_discarded(record.version) =>
+            {
+                Some(Repetition::Discarded(record))
+            }
+            (None, Some(remaining_ms)) => {
+                Some(Repetition::MissingKeys { remaining_seconds: remaining_ms / 1000 + 1 })
+            }
+            _ => repetition.or(may_lack_record.then_some(Repetition::Evicted)),
+        })
     }
 
-    /// Answers and removes the requests of `waiting` that `stored` shows to be possible repetitions. If a lookup
-    /// fails and `is_cached` is set, returns the error: a stale head can reference a collected archive.
+    /// Answers and removes the requests of `waiting` that `stored` shows to be possible repetitions. Returns false if that
+    /// needs the current head, and `is_cached` is set: a stale one can reference a collected archive, or have the key of a
+    /// write that a restore or a recovery has undone.
     async fn remove_repetitions(
         &self,
         namespace: &Namespace,
         stored: &StoredHead,
         is_cached: bool,
         waiting: &mut VecDeque<Pending>,
-    ) -> Result<()> {
+    ) -> bool {
         // Requests with and without a key read different archives.
         let (mut index, mut lookup_errors) = (0, [None::<Error>, None]);
         while let Some(identity) = waiting.get(index).map(|pending| pending.request.identity) {
@@ -272,12 +287,14 @@ impl Committer {
             let mut remove_request = || waiting.remove(index).expect("index is within the queue");
             match lookup {
                 Ok(None) => index += 1,
+                Ok(Some(Repetition::Keyed(_) | Repetition::Discarded(_))) | Err(_) if is_cached => {
+                    return false;
+                }
                 Ok(Some(repetition)) => remove_request().send_reply(CommitReply::Repeated(repetition)),
-                Err(error) if is_cached => return Err(error),
                 Err(error) => remove_request().fail(lookup_error.insert(error).clone()),
             }
         }
-        Ok(())
+        true
     }
 
     /// Makes one attempt, and moves the requests that it defers to `waiting`. Unless it must be repeated, answers and removes
@@ -502,6 +519,20 @@ impl Committer {
             );
         }
         Ok(())
+    }
+}
+
+/// Returns whether `operation` changes rows, so that a second execution can undo a write, and a restore can undo the first.
+fn changes_rows(operation: &Operation) -> bool {
+    match operation {
+        Operation::Write(_) | Operation::Upload(_) => true,
+        Operation::Control(Control::Retention(change)) => {
+            matches!(
+                change,
+                RetentionChange::DeleteNamespace { .. } | RetentionChange::RestoreSnapshot { .. }
+            )
+        }
+        _ => false,
     }
 }
 

@@ -35,6 +35,10 @@ pub enum Repetition {
     Ambiguous(EqualRequests),
     /// The record of an earlier attempt may have been evicted, or may never have been stored.
     Evicted,
+    /// A recovery has lost records of keys, which are not expired yet.
+    MissingKeys { remaining_seconds: u64 },
+    /// A request with the same key has been committed, and a restore may have undone it.
+    Discarded(IdempotencyRecord),
 }
 
 /// The `matched_count` and the `applied_counts` of an executed request.

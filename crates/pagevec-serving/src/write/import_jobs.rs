@@ -1,5 +1,6 @@
 //! The state transitions of an import before its publication.
 
+use pagevec_catalog::ImportRecovery;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Schema, SchemaUpdate, WriteRequest};
 use serde::{Deserialize, Serialize};
@@ -177,26 +178,33 @@ pub(super) fn commit_client_import(
     Err(Error::new(ErrorCode::Conflict, format!("import {job_id} {problem}")))
 }
 
-/// Restarts the builds of the committed imports, whose checkpoints can derive from discarded versions. Removes the other
-/// imports, whose schema may not cover their stored parts, and returns their ids.
-pub(crate) fn reset_imports(head: &mut Head, now_ms: u64) -> Vec<u64> {
+/// Restarts the builds of the committed imports, whose checkpoints can name missing objects or derive from discarded
+/// versions. Removes the imports that the recovery cannot keep, and returns their ids.
+pub(crate) fn recover_imports(head: &mut Head, recovery: ImportRecovery) -> Vec<u64> {
     let mut cancelled_ids = Vec::new();
     for job in &mut head.jobs {
-        match &mut job.kind {
-            JobKind::Import(ImportState { commit: Some(commit), .. }) => {
-                commit.recovery_version = head.version;
-                // Only a checkpoint exempts an additive import from the check of `Fail`.
-                if std::mem::take(&mut commit.is_additive) {
-                    commit.conflict_policy = ConflictPolicy::Replace;
-                }
+        let JobKind::Import(import) = &mut job.kind else { continue };
+        let is_discarded = match import.commit {
+            Some(commit) => recovery.last_kept_version.is_some_and(|version| commit.version > version),
+            // The version that has extended its schema for a stored part leaves no object, so it can be lost unnoticed.
+            None => recovery.last_kept_version.is_some() || recovery.stored_epochs.contains(&job.id),
+        };
+        if is_discarded || recovery.incomplete_ids.contains(&job.id) {
+            cancelled_ids.push(job.id);
+        } else if let Some(commit) = &mut import.commit {
+            commit.recovery_version = head.version;
+            // Only a checkpoint exempts an additive import from the check of `Fail`.
+            if std::mem::take(&mut commit.is_additive) {
+                commit.conflict_policy = ConflictPolicy::Replace;
             }
-            JobKind::Import(_) => cancelled_ids.push(job.id),
-            _ => {}
         }
     }
     for &job_id in &cancelled_ids {
         head.jobs.retain(|job| job.id != job_id);
-        discard_import(head, now_ms);
+        discard_import(head, recovery.time_ms);
+    }
+    if recovery.last_kept_version.is_some() {
+        head.revoke_import_confirmations();
     }
     cancelled_ids
 }

@@ -152,15 +152,24 @@ impl ReceiptUpdate {
             matching_versions.contains(&import.version)
                 && !stored.is_whole_repetition(content, import.version)
         });
+        // The cancellation of a confirmed import leaves the writes before it in effect.
+        let is_confirmation_pending = (base.import_receipts.archives.iter()).any(|archive| {
+            archive.is_confirmed
+                && archive.pending_job_id.is_some()
+                && matching_versions.contains(&get_epoch(archive.id))
+        });
         let undoes_no_write = wildcard_version.is_none()
             && !omits_files
+            && !is_confirmation_pending
             && base.import_receipts.repeatable_import.is_some_and(|import| {
                 matching_versions.first() == Some(&import.version)
                     && import
                         .required_fingerprint
                         .is_none_or(|required| content.fingerprint == Some(required))
             });
-        let required_version = latest_version.filter(|_| !undoes_no_write);
+        let min_confirmation_version = base.import_receipts.min_confirmation_version;
+        let required_version = (latest_version.filter(|_| !undoes_no_write))
+            .map(|version| version.max(min_confirmation_version.unwrap_or(0)));
         if let Some(version) = required_version.filter(|version| *reimport_after != Some(*version)) {
             let cause = match lost_archive_id {
                 Some(id) => format!(
@@ -171,6 +180,9 @@ impl ReceiptUpdate {
                     "an earlier release has imported rows without a receipt".into()
                 }
                 None if omits_files => "it repeats rows of the last import, but not all of its files".into(),
+                None if is_confirmation_pending => {
+                    "a confirmed import of the same content is not published yet".into()
+                }
                 None => "an earlier import had the same content, and the namespace has changed since".into(),
             };
             return Err(create_refusal(&artifacts.namespace, &cause, version));
@@ -188,12 +200,17 @@ impl ReceiptUpdate {
         archives.retain(|archive| !stored.lost_ids.contains(&archive.id));
         let settled_count = archives.iter().filter(|archive| archive.pending_job_id.is_none()).count();
         let wildcard_version = content.digests.is_none().then_some(version);
-        let receipts = ImportReceipts { archives, wildcard_version, repeatable_import };
+        let receipts =
+            ImportReceipts { archives, wildcard_version, repeatable_import, min_confirmation_version };
         let mut update = Self { receipts, new_tables: Vec::new() };
         let draw_id = || make_artifact_id(version, artifacts.store.get_environment().draw_u64());
         if settled_count >= MAX_SETTLED_ARCHIVE_COUNT {
-            update.receipts.archives.retain(|archive| archive.pending_job_id.is_some());
-            update.add_archive(ReceiptArchive { id: draw_id(), ..Default::default() }, stored.settled);
+            let settled = update.receipts.archives.extract_if(.., |archive| archive.pending_job_id.is_none());
+            let is_confirmed = settled.filter(|archive| archive.is_confirmed).count() > 0;
+            update.add_archive(
+                ReceiptArchive { id: draw_id(), is_confirmed, ..Default::default() },
+                stored.settled,
+            );
         }
         let archive = ReceiptArchive {
             id: draw_id(),
@@ -210,7 +227,12 @@ impl ReceiptUpdate {
     }
 
     fn from_backup(artifacts: &Artifacts, base: &Head, backup: &BackupReceipts) -> Self {
-        let receipts = ImportReceipts { wildcard_version: backup.wildcard_version, ..Default::default() };
+        let receipts = ImportReceipts {
+            wildcard_version: backup.wildcard_version,
+            // Any version of the backup can have confirmed an import that is lost.
+            min_confirmation_version: Some(base.version + 1),
+            ..Default::default()
+        };
         let mut update = Self { receipts, new_tables: Vec::new() };
         let id = make_artifact_id(base.version + 1, artifacts.store.get_environment().draw_u64());
         update.add_archive(ReceiptArchive { id, ..Default::default() }, backup.table.clone());

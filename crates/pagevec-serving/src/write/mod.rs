@@ -32,7 +32,7 @@ pub use self::copy_jobs::{CopyChange, CopyChecker};
 pub use self::delete_matcher::DeleteMatcher;
 pub use self::idempotency::IdempotencyStore;
 pub use self::import_jobs::ImportRequest;
-pub(crate) use self::import_jobs::reset_imports;
+pub(crate) use self::import_jobs::recover_imports;
 pub use self::import_receipts::{BackupReceipts, ImportContent, StoredReceipts};
 pub use self::import_reconciler::ImportReconciler;
 pub use self::log_uploader::LogUploader;

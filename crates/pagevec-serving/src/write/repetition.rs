@@ -19,7 +19,7 @@ use crate::head::HeadReader;
 use crate::namespace::Namespace;
 use crate::packing::pack_by_bytes;
 use crate::query::{QueryService, ReadSet, read_current_rows};
-use crate::state::{Head, JobKind};
+use crate::state::{Head, JobKind, create_discarded_write_error};
 use crate::versions::{LoadedVersion, VersionCache};
 
 /// These bound the matches and the row records that one comparison holds in memory.
@@ -86,6 +86,17 @@ impl RepetitionResolver {
                 return self
                     .resolve_ambiguous_attempt(namespace, operation, identity.is_retry, requests, deadline)
                     .await;
+            }
+            Repetition::Discarded(record) => {
+                repeat_keyed_result(identity, record).and(Err(create_discarded_write_error(record.version)))
+            }
+            Repetition::MissingKeys { remaining_seconds } => {
+                let message = format!(
+                    "this attempt was not applied, and an earlier one may have taken effect: recover-head has found \
+                     the records of some Idempotency-Key values missing. Send a new write without a key, or wait \
+                     {remaining_seconds} s until they have expired"
+                );
+                Err(Error::new(ErrorCode::OutcomeUnknown, message))
             }
             Repetition::Evicted => {
                 let message = format!(

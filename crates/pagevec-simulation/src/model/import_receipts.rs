@@ -64,11 +64,17 @@ impl NamespaceModel {
             };
             let versions = BTreeSet::from_iter(model.list_parts(job_id).filter_map(find_version));
             if let Some((oldest_version, latest_version)) = versions.first().zip(versions.last()) {
+                // After a restore, the confirmation can be the version of that restore instead.
+                let confirmed_version =
+                    (*latest_version).max(head.import_receipts.min_confirmation_version.unwrap_or(0));
                 let write_version = self.committed_writes.last().map(|(version, ..)| version);
                 let needs_confirmation = write_version.max(commits.keys().next_back()) > Some(oldest_version);
                 assert!(
                     !needs_confirmation
-                        || model.confirmations.get(&job_id).is_some_and(|sent| sent.contains(latest_version)),
+                        || model
+                            .confirmations
+                            .get(&job_id)
+                            .is_some_and(|sent| sent.contains(&confirmed_version)),
                     "import {job_id} of {name} repeats the commit of version {latest_version} without a confirmation"
                 );
                 event = Some(if needs_confirmation {

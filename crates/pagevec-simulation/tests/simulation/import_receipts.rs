@@ -12,7 +12,11 @@ use crate::{INDEXERS, NAME, SHAPE, delete_rows, restart_all_nodes, restart_index
 type Table = BTreeMap<u64, Row>;
 
 /// Returns the version of the commit. A refused import is cancelled.
-async fn import_rows(simulation: &Simulation, rows: &Table, reimport_after: Option<u64>) -> Result<u64> {
+pub(super) async fn import_rows(
+    simulation: &Simulation,
+    rows: &Table,
+    reimport_after: Option<u64>,
+) -> Result<u64> {
     let job_id = upload_import(simulation, &[rows]).await;
     if let Err(error) = simulation.commit_reimport(0, NAME, job_id, 1, reimport_after).await {
         simulation.cancel_job(0, NAME, job_id).await.unwrap();
@@ -21,7 +25,7 @@ async fn import_rows(simulation: &Simulation, rows: &Table, reimport_after: Opti
     Ok(get_epoch(simulation.get_head(NAME).import_receipts.archives.last().unwrap().id))
 }
 
-async fn assert_refused(simulation: &Simulation, rows: &Table, expected_version: u64) {
+pub(super) async fn assert_refused(simulation: &Simulation, rows: &Table, expected_version: u64) {
     let error = import_rows(simulation, rows, None).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::RepeatedImport);
     assert!(error.message.ends_with(&format!("reimport_after {expected_version}")), "{error}");

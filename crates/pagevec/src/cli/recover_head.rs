@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use pagevec_node::{check_namespace_name, recover_head};
+use pagevec_node::{DELETION_SNAPSHOT_PREFIX, check_namespace_name, recover_head};
 use pagevec_storage::{Environment, Store};
 
 use super::ConnectionArguments;
@@ -48,11 +48,31 @@ pub async fn run_recover_head(arguments: RecoverHeadArguments) -> anyhow::Result
             "{namespace}: released {description} of version {}, whose objects are missing",
             pin.version
         );
+        if let Some(name) = pin.name.as_ref().filter(|name| !name.starts_with(DELETION_SNAPSHOT_PREFIX)) {
+            print_line!(
+                "{namespace}: backups keep their copy of {name:?}, and the namespace cannot be deleted, until DELETE \
+                 /v1/namespaces/{namespace}/snapshots/{name}?version={}",
+                pin.original_version.unwrap_or(pin.version)
+            );
+        }
     }
     for import_id in &recovery.cancelled_import_ids {
         print_line!(
-            "{namespace}: cancelled import {import_id}, which is uncommitted in version {}",
+            "{namespace}: cancelled import {import_id}, which is uncommitted in version {} or lacks an object",
             recovery.source_version
+        );
+    }
+    if let Some(version) = recovery.discarded_purge_version {
+        print_line!(
+            "{namespace}: discarded the purge request of version {version}; repeat the deletes after version {}, and \
+             purge again",
+            recovery.source_version
+        );
+    }
+    for key in &recovery.missing_archive_keys {
+        print_line!(
+            "{namespace}: dropped the idempotency records of the missing object {key}; until they expire, writes that \
+             may repeat one of them get outcome_unknown"
         );
     }
     match recovery.source_version {

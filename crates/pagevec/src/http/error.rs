@@ -51,6 +51,7 @@ impl Code {
                 ErrorCode::SnapshotNotFound => ("snapshot_not_found", StatusCode::NOT_FOUND),
                 ErrorCode::Conflict => ("conflict", StatusCode::CONFLICT),
                 ErrorCode::RepeatedImport => ("repeated_import", StatusCode::CONFLICT),
+                ErrorCode::WriteDiscarded => ("write_discarded", StatusCode::CONFLICT),
                 ErrorCode::PartMismatch => ("part_mismatch", StatusCode::BAD_REQUEST),
                 ErrorCode::Overloaded => ("overloaded", StatusCode::TOO_MANY_REQUESTS),
                 ErrorCode::WriteBacklog => ("write_backlog", StatusCode::TOO_MANY_REQUESTS),
