@@ -35,6 +35,8 @@ pub struct Recovery {
     pub version: u64,
     /// The snapshots and exports of `source_version` that were released, because their objects are missing.
     pub released_pins: Vec<Pin>,
+    /// See [`Head::lost_snapshots`].
+    pub lost_snapshots: Vec<LostSnapshot>,
     /// The imports that were cancelled: those that lack an object, and those that are uncommitted in `source_version`,
     /// unless they have no part and no version is discarded.
     pub cancelled_import_ids: Vec<u64>,
@@ -313,6 +315,7 @@ where
         &mut head,
         ImportRecovery { incomplete_ids, stored_epochs: objects.list_epochs(), last_kept_version, time_ms },
     );
+    let lost_snapshots = head.lost_snapshots.clone();
     let content = (Arc::new(head), receipts);
     if copy.content.0.version == 0 {
         raise_marker_version(store, namespace, marker_version).await?;
@@ -323,6 +326,7 @@ where
         source_version,
         version,
         released_pins,
+        lost_snapshots,
         cancelled_import_ids,
         discarded_purge_version,
         missing_archive_keys,

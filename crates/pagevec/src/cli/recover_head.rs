@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use pagevec_node::{DELETION_SNAPSHOT_PREFIX, check_namespace_name, recover_head};
+use pagevec_node::{check_namespace_name, recover_head};
 use pagevec_storage::{Environment, Store};
 
 use super::ConnectionArguments;
@@ -48,13 +48,14 @@ pub async fn run_recover_head(arguments: RecoverHeadArguments) -> anyhow::Result
             "{namespace}: released {description} of version {}, whose objects are missing",
             pin.version
         );
-        if let Some(name) = pin.name.as_ref().filter(|name| !name.starts_with(DELETION_SNAPSHOT_PREFIX)) {
-            print_line!(
-                "{namespace}: backups keep their copy of {name:?}, and the namespace cannot be deleted, until DELETE \
-                 /v1/namespaces/{namespace}/snapshots/{name}?version={}",
-                pin.original_version.unwrap_or(pin.version)
-            );
-        }
+    }
+    for snapshot in &recovery.lost_snapshots {
+        print_line!(
+            "{namespace}: backups keep their copy of the lost snapshot, and the namespace cannot be deleted, until \
+             DELETE /v1/namespaces/{namespace}/snapshots/{}?version={}",
+            snapshot.name,
+            snapshot.original_version
+        );
     }
     for import_id in &recovery.cancelled_import_ids {
         print_line!(
