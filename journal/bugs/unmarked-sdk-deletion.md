@@ -34,3 +34,12 @@ A proxy's repetition has the bytes of a second call, so nothing but a key tells 
 ## Test
 
 `test_the_retry_of_an_applied_deletion_does_not_deny_its_effect`, `an_unmarked_repetition_of_a_release_keeps_a_new_snapshot`.
+
+## A refusal within the SDK's timeout
+
+The repetition comes within the call's timeout, so a narrower default was built: a keyless deletion from that SDK got `outcome_unknown` if the namespace had been deleted within 60 s and existed again.
+The reproduction then kept its 100 new rows. But `test_a_client_repeatedly_writes_and_deletes_a_namespace` failed without any fault, as would each asynchronous test suite that reuses a name, so it was removed.
+
+Exempting a connection that has carried an earlier request was considered. It helps neither a new client nor one behind a proxy, and a load balancer's pooled connections would exempt the repetition.
+The deletion is still applied, and its response names the snapshot that undoes it. `a_deletion_that_the_asynchronous_sdk_repeats_keeps_a_new_namespace` and
+`a_keyless_write_that_a_proxy_repeats_undoes_no_later_write` are expected failures.

@@ -50,6 +50,7 @@ def is_permitted_error(event: Event) -> bool:
         return forbids_retry and event.kind != "query"
     return (status, code) == (500, "corrupt_data") or (event.kind, status, code) in {
         ("invalid_write", 400, "invalid_input"),
+        ("forbidden_query", 403, "forbidden"),
         ("repeated_import", 409, "repeated_import"),
         ("release", 404, "job_not_found"),
         ("release", 404, "snapshot_not_found"),
@@ -62,7 +63,7 @@ def check_errors(events: list[Event], report: Report) -> None:
     for event in events:
         outcome = "ok" if event.status == 200 else event.response.get("code", "no response")
         report.counts[f"response: {event.kind}, {outcome}"] += 1
-        if event.status == 200 and event.kind in ("invalid_write", "repeated_import"):
+        if event.status == 200 and event.kind in ("invalid_write", "repeated_import", "forbidden_query"):
             report.add_violation("explicit errors", f"{event.describe()} was accepted")
         if event.status not in (None, 200) and not is_permitted_error(event):
             report.add_violation("explicit errors", f"{event.describe()}: {event.status} {event.response}")

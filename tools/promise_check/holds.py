@@ -20,6 +20,7 @@ class HoldWorkload:
         self.workload = workload
         self.client = workload.client
         self.name: str | None = None
+        self.version: int | None = None
         self.queries: list[Json] = []
 
     def commit_once(self, kind: str, method: str, route: str, body: Json | None = None) -> Event:
@@ -30,7 +31,9 @@ class HoldWorkload:
 
     def create_hold(self, source: random.Random) -> None:
         self.name = f"hold-{source.getrandbits(64)}"
-        self.client.events.append(self.commit_once("hold", "POST", "v1/snapshots", {"name": self.name}))
+        event = self.commit_once("hold", "POST", "v1/snapshots", {"name": self.name})
+        self.client.events.append(event)
+        self.version = event.version
 
     def query_hold(self, query: Json) -> Event:
         return self.client.call_until_success("query", "POST", "v2/query", query | {"snapshot": self.name})
@@ -40,7 +43,7 @@ class HoldWorkload:
         if self.name:
             for query in self.queries:
                 self.query_hold(query)
-            self.commit_once("release", "DELETE", f"v1/snapshots/{self.name}")
+            self.commit_once("release", "DELETE", f"v1/snapshots/{self.name}?version={self.version}")
             self.name = None
 
     def run_hold(self, source: random.Random) -> None:
@@ -54,7 +57,7 @@ class HoldWorkload:
         follower.export_snapshot()
         for query in source.sample(self.queries, 3):
             client = self.workload.create_filtered_client(source)
-            client.call("query", "POST", "v2/query", query | {"snapshot": self.name})
+            client.call("forbidden_query", "POST", "v2/query", query | {"snapshot": self.name})
         time.sleep(source.uniform(2, 20))
         follower.export_changes()
 

@@ -8,7 +8,7 @@ use super::ApiState;
 use super::actions::Action;
 use super::audit::{AuditPolicy, admit_audited_request, audit_request};
 use super::authorization::{AccessPolicy, authorize_request};
-use super::guards::refuse_ignored_input;
+use super::guards::{refuse_foreign_host, refuse_ignored_input};
 use super::idempotency::report_failed_retry;
 
 /// One method of one path. A key needs one of the route's actions, and must cover the `{namespace}` of the path. If the
@@ -86,11 +86,15 @@ impl Route {
                 handler.route_layer(middleware::map_request_with_state(state.clone(), admit_audited_request));
         }
         handler = handler.route_layer(middleware::map_request(refuse_ignored_input));
-        if policy.is_public {
-            return handler;
+        if !policy.is_public {
+            handler = handler.route_layer(middleware::from_fn_with_state(
+                (state.clone(), policy.access),
+                authorize_request,
+            ));
         }
-        handler = handler
-            .route_layer(middleware::from_fn_with_state((state.clone(), policy.access), authorize_request));
+        if state.keys.borrow().is_empty() {
+            handler = handler.route_layer(middleware::map_request(refuse_foreign_host));
+        }
         if matches!(policy.audit, AuditPolicy::Change(_)) {
             handler = handler.route_layer(middleware::from_fn_with_state(state.clone(), report_failed_retry));
         }

@@ -189,3 +189,17 @@ async fn records_name_the_version_the_snapshot_and_the_source_that_were_read() {
     node.create_client("tenant").post_body("acme-copy", json!({"copy_from_namespace": "docs"})).await;
     expect_record(json!({"outcome": "denied", "source": "docs"}));
 }
+
+#[tokio::test]
+async fn the_denials_of_a_node_without_keys_have_records() {
+    let (store, log_file) = (start_store(), tempfile::NamedTempFile::new().unwrap());
+    let mut command =
+        create_serve_command(&store, &["--role", "query", "--audit-level", "metadata", "--log", "off"]);
+    let node = Node::spawn(command.stderr(log_file.reopen().unwrap())).await;
+    for (name, value) in [("origin", "http://localhost"), ("host", "other.invalid")] {
+        let request = node.api.create_request(Method::GET, "/v1/namespaces").header(name, value);
+        Reply::receive(request).await.expect_error(403, "forbidden", "without API keys");
+    }
+    let records = parse_lines(&std::fs::read_to_string(log_file.path()).unwrap());
+    assert_eq!(Vec::from_iter(records.iter().map(|record| &record["outcome"])), ["denied"; 2]);
+}

@@ -1,6 +1,7 @@
 //! Tests that run the `pagevec` executable and talk to it over loopback.
 
 mod access;
+mod access_limits;
 mod audit;
 mod audit_faults;
 mod audit_records;

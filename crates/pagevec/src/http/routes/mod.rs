@@ -13,7 +13,6 @@ use axum::{Router, middleware};
 
 pub(super) use self::namespaces::widen_recall;
 use super::Action::*;
-use super::guards::refuse_foreign_host;
 use super::query_observer::observe_query;
 use super::telemetry::observe_request;
 use super::{ApiError, ApiState, Code, Route};
@@ -62,14 +61,12 @@ fn list_routes(state: &ApiState) -> Vec<Route> {
 /// Returns the router of a node.
 pub fn create_router(state: ApiState) -> Router {
     let routes = list_routes(&state).into_iter().chain(crate::bulk::list_routes());
-    let mut router = routes
+    routes
         .fold(Router::new(), |router, route| router.route(route.path, route.into_method_router(&state)))
         .fallback(refuse_route)
-        .method_not_allowed_fallback(refuse_method);
-    if state.keys.borrow().is_empty() {
-        router = router.layer(middleware::map_request(refuse_foreign_host));
-    }
-    router.layer(middleware::from_fn(observe_request)).with_state(state)
+        .method_not_allowed_fallback(refuse_method)
+        .layer(middleware::from_fn(observe_request))
+        .with_state(state)
 }
 
 async fn refuse_metadata_update() -> ApiError {
