@@ -664,7 +664,22 @@ paths:
       x-actions: [admin]
       responses:
         "200":
-          description: Its version, its snapshots, its last purge and the progress of its restore
+          description: Its version, its history, its snapshots and the progress of its restore
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: recordBackup
+      summary: Record in the namespace that `pagevec backup` of the same release has read it
+      x-access: admin
+      x-actions: [admin]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, description: "The field mark, with the id of the destination and its generation"}
+      responses:
+        "200":
+          description: The same as getBackupStatus, after the request
           content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/namespaces/{namespace}/exports/{job_id}/backup:

@@ -11,7 +11,10 @@ mod promotion;
 pub use config::NodeConfig;
 pub use health::{NamespaceHealth, NodeHealth};
 pub use node::Node;
-pub use pagevec_catalog::{Publication, PublicationKind, RecallAlarm, RestoreProgress, WriteIdentity};
+pub use pagevec_catalog::{
+    BackupMark, LostSnapshot, NamespaceHistory, Publication, PublicationKind, RecallAlarm, RestoreProgress,
+    WriteIdentity,
+};
 pub use pagevec_cluster::{Member, Role};
 pub use pagevec_error::{Error, ErrorCode, Result};
 pub use pagevec_indexer::{

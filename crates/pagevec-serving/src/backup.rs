@@ -1,10 +1,9 @@
 //! What a backup reads besides the rows, and the requests of a restore. See `journal/backups.md`.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagevec_catalog::{Job, RecoveryError, RestoreProgress};
+use pagevec_catalog::{BackupMark, Job, NamespaceHistory, RecoveryError, RestoreProgress};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::{Priority, seal};
 use serde::{Deserialize, Serialize};
@@ -13,8 +12,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::artifacts::Artifacts;
 use crate::head::recover_head;
 use crate::retention::{RetentionService, check_snapshot_name};
-use crate::state::{Head, check_readable_namespace, create_missing_job_error};
-use crate::write::{BackupReceipts, BackupSnapshot, RestoreChange};
+use crate::state::{
+    ConflictPolicy, Head, check_finished_restore, check_readable_namespace, create_missing_job_error,
+    list_committed_imports,
+};
+use crate::write::{BackupReceipts, BackupSnapshot, Control, RestoreChange};
 
 /// Leaves room for the versions that follow a restore.
 const MAX_BACKUP_VERSION: u64 = 1 << 62;
@@ -28,12 +30,10 @@ pub struct BackupStatus {
     pub version: u64,
     /// Whether clients can read the namespace.
     pub is_readable: bool,
-    /// See [`Head::get_origin_time_ms`].
-    pub origin_time_ms: u64,
-    /// See [`Head::skipped_versions`].
-    pub skipped_versions: Vec<Range<u64>>,
-    /// The version of the last purge, or 0.
-    pub purge_version: u64,
+    /// Wall-clock time of the write that created the namespace. It changes when a client creates it again.
+    pub created_at_ms: u64,
+    /// See [`Head::get_history`].
+    pub history: NamespaceHistory,
     /// Those that do not expire, oldest first.
     pub snapshots: Vec<BackupSnapshot>,
     /// Set during a restore.
@@ -52,9 +52,8 @@ impl BackupStatus {
         Self {
             version: head.version,
             is_readable: head.schema.is_some() && check_readable_namespace(name, head).is_ok(),
-            origin_time_ms: head.get_origin_time_ms(),
-            skipped_versions: head.skipped_versions.clone(),
-            purge_version: head.purge.requested_version,
+            created_at_ms: head.created_at_ms,
+            history: head.get_history(),
             snapshots: snapshots.collect(),
             restore: head.restore,
         }
@@ -70,6 +69,9 @@ pub struct VersionMetadata {
     pub created_at_ms: u64,
     /// What the imports have committed.
     pub receipts: BackupReceipts,
+    /// The version has no row that was deleted or overwritten up to this one. `None` if that is unknown.
+    #[serde(default)]
+    pub erased_version: Option<u64>,
 }
 
 impl RetentionService {
@@ -83,15 +85,41 @@ impl RetentionService {
     pub async fn get_version_metadata(&self, name: &str, job_id: u64) -> Result<VersionMetadata> {
         let current = self.confirm_head(name).await?;
         let pin = current.find_job(job_id).and_then(Job::get_pin).filter(|pin| pin.name.is_none());
-        let head: Head =
-            pin.ok_or_else(|| create_missing_job_error(job_id))?.read_head(&self.store, name).await?;
+        let pin = pin.ok_or_else(|| create_missing_job_error(job_id))?;
+        let head: Head = pin.read_head(&self.store, name).await?;
+        // The rows that an import overwrites stay readable until its publication.
+        let replacing_commits = list_committed_imports(&head)
+            .filter(|(_, commit)| commit.conflict_policy == ConflictPolicy::Replace);
+        let erased_version = match pin.original_version {
+            Some(_) => pin.erased_version.unwrap_or(0),
+            None => replacing_commits.map(|(_, commit)| commit.version - 1).fold(head.version, u64::min),
+        };
         let artifacts = Artifacts::new(&self.store, &Arc::from(name), Priority::Background);
         let content = (head.deleted_at_ms, head.created_at_ms, &head.schema, head.updated_at_ms);
         Ok(VersionMetadata {
             content_id: xxh3_64(&seal("", &content)),
             created_at_ms: head.created_at_ms,
             receipts: BackupReceipts::read_archives(&artifacts, &head).await?,
+            erased_version: Some(erased_version),
         })
+    }
+
+    /// Stores `mark` in the head. Returns the state after it, without the snapshots that were created later: a head with
+    /// the mark can lack those.
+    pub async fn record_backup(&self, name: &str, mark: BackupMark) -> Result<BackupStatus> {
+        let namespace = self.namespaces.open(name)?;
+        let version =
+            self.commit_client.commit_control(&namespace, Control::RecordBackup(mark)).await?.version;
+        let mut status = self.get_backup_status(name).await?;
+        status.snapshots.retain(|snapshot| snapshot.version < version);
+        Ok(status)
+    }
+
+    /// Fails unless no restore has the job `job_id`, or can get it later.
+    pub async fn check_client_job(&self, name: &str, job_id: u64) -> Result<()> {
+        let head = self.confirm_head(name).await?;
+        check_finished_restore(name, &head)?;
+        if job_id > head.version { Err(create_missing_job_error(job_id)) } else { Ok(()) }
     }
 
     /// Commits one request of a restore, and returns the state after it.
@@ -103,6 +131,9 @@ impl RetentionService {
                 return Err(Error::new(ErrorCode::InvalidInput, message));
             }
             RestoreChange::AddSnapshot { snapshot, .. } => check_snapshot_name(&snapshot.name)?,
+            RestoreChange::Finish { history, .. } => {
+                history.lost_snapshots.iter().try_for_each(|lost| check_snapshot_name(&lost.name))?;
+            }
             _ => {}
         }
         self.commit_client.commit_control(&self.namespaces.open(name)?, change.into()).await?;

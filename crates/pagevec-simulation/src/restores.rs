@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_node::{
-    BackupSnapshot, BackupStatus, ErrorCode, ImportStatus, RestoreChange, RestoreProgress, Result, Scope,
+    BackupSnapshot, BackupStatus, ErrorCode, ImportStatus, NamespaceHistory, RestoreChange, RestoreProgress,
+    Result, Scope,
 };
 use tokio::time::{Instant, sleep};
 
@@ -67,11 +68,15 @@ impl Simulation {
                 true => RestoreChange::Finish {
                     restore_id,
                     step_index,
-                    origin_time_ms,
                     created_at_ms: 1,
-                    skipped_versions: Vec::new(),
+                    history: NamespaceHistory { origin_time_ms, ..Default::default() },
                 },
-                false => RestoreChange::AddSnapshot { restore_id, step_index, snapshot },
+                false => RestoreChange::AddSnapshot {
+                    restore_id,
+                    step_index,
+                    snapshot,
+                    erased_version: Some(step_index.into()),
+                },
             };
             self.change_restore(name, change).await?;
         }

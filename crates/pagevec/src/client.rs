@@ -1,6 +1,7 @@
 //! The HTTP client that the command line uses to talk to a node.
 
 use std::path::PathBuf;
+use std::sync::Once;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -10,11 +11,14 @@ use reqwest::{Method, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::output::eprint_line;
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Ends a request to a node that is paused or cut off. It applies until the response starts, and then to each read,
 /// so that a download on a slow link can take longer.
 pub const READ_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+const RETRY_WARNING_DELAY: Duration = Duration::from_secs(10);
 const DEFAULT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Flags that select a node and authenticate to it.
@@ -37,6 +41,9 @@ pub struct ClientArguments {
 pub struct ResponseError {
     #[serde(skip)]
     pub status: u16,
+    /// The time for which the client has repeated the request.
+    #[serde(skip)]
+    pub retry_duration: Duration,
     pub code: String,
     pub error: String,
 }
@@ -47,6 +54,7 @@ pub struct Client {
     http: reqwest::Client,
     arguments: ClientArguments,
     idempotency_key: Option<String>,
+    retry_timeout: Duration,
 }
 
 /// The ids in the response of `/healthz`.
@@ -76,7 +84,12 @@ impl Client {
         if matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]")) {
             builder = builder.no_proxy();
         }
-        Ok(Self { http: builder.build()?, arguments: arguments.clone(), idempotency_key: None })
+        Ok(Self {
+            http: builder.build()?,
+            arguments: arguments.clone(),
+            idempotency_key: None,
+            retry_timeout: RETRY_TIMEOUT,
+        })
     }
 
     /// Returns a client of another node that shares this one's pool and key.
@@ -87,6 +100,11 @@ impl Client {
     /// Returns a client that sends `key` as the `Idempotency-Key` of its requests.
     pub fn with_idempotency_key(self, key: &str) -> Self {
         Self { idempotency_key: Some(key.to_owned()), ..self }
+    }
+
+    /// Returns a client that repeats a refused request for at most `timeout`.
+    pub fn limit_retries(self, timeout: Duration) -> Self {
+        Self { retry_timeout: self.retry_timeout.min(timeout), ..self }
     }
 
     /// Sends a GET request for `path`, which starts with a slash, and decodes the JSON response.
@@ -133,7 +151,7 @@ impl Client {
         body: Bytes,
     ) -> anyhow::Result<Bytes> {
         let url = self.format_url(path);
-        let deadline = Instant::now() + RETRY_TIMEOUT;
+        let mut first_refusal_time = None;
         loop {
             let mut request =
                 self.http.request(method.clone(), &url).header(CONTENT_TYPE, content_type).body(body.clone());
@@ -158,11 +176,17 @@ impl Client {
             if status.is_success() {
                 return Ok(response_body);
             }
+            let retry_duration = first_refusal_time.get_or_insert_with(Instant::now).elapsed();
+            let error = ResponseError { retry_duration, ..decode_error(status, &response_body) };
             match retry_delay {
-                Some(delay) if delay < deadline.saturating_duration_since(Instant::now()) => {
+                Some(delay) if delay < self.retry_timeout.saturating_sub(retry_duration) => {
+                    if retry_duration >= RETRY_WARNING_DELAY {
+                        static WARNING: Once = Once::new();
+                        WARNING.call_once(|| eprint_line!("warning: repeating {method} {path}: {error}"));
+                    }
                     tokio::time::sleep(delay.mul_f64(rand::random_range(1.0..1.5))).await;
                 }
-                _ => return Err(decode_error(status, &response_body).into()),
+                _ => return Err(error.into()),
             }
         }
     }
@@ -175,6 +199,7 @@ fn decode_response<T: DeserializeOwned>(path: &str, body: &[u8]) -> anyhow::Resu
 fn decode_error(status: StatusCode, body: &[u8]) -> ResponseError {
     let error = serde_json::from_slice(body).unwrap_or_else(|_| ResponseError {
         status: 0,
+        retry_duration: Duration::ZERO,
         code: "unknown".to_owned(),
         error: String::from_utf8_lossy(body).chars().take(200).collect(),
     });

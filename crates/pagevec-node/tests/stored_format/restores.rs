@@ -1,6 +1,6 @@
 //! The bucket `feature_restores`, with an unfinished restore that has added a snapshot.
 
-use pagevec_node::{BackupSnapshot, ErrorCode, RestoreChange};
+use pagevec_node::{BackupSnapshot, ErrorCode, NamespaceHistory, RestoreChange};
 
 use super::*;
 
@@ -33,7 +33,8 @@ async fn write_fixture() {
     node.commit_import(&scope, import_id, 1, ConflictPolicy::Replace).await.unwrap();
     wait_until_settled(&node, FIXTURE.name).await;
     let snapshot = BackupSnapshot { name: "hold".into(), version: 80, original_version: 8, created_at_ms: 6 };
-    send_change(RestoreChange::AddSnapshot { restore_id, step_index: 0, snapshot }).await;
+    send_change(RestoreChange::AddSnapshot { restore_id, step_index: 0, snapshot, erased_version: None })
+        .await;
     wait_until_settled(&node, FIXTURE.name).await;
     indexer.drain().await;
     indexer.stop();
@@ -52,9 +53,8 @@ async fn stored_restore_hides_its_rows_until_it_is_finished() {
     let finish = RestoreChange::Finish {
         restore_id,
         step_index: 0,
-        origin_time_ms: 5,
         created_at_ms: 5,
-        skipped_versions: Vec::new(),
+        history: NamespaceHistory { origin_time_ms: 5, ..Default::default() },
     };
     let status = service.change_restore(FIXTURE.name, finish).await.unwrap();
     assert_eq!(status.snapshots[0].original_version, 8);

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use pagevec_catalog::{
-    ArtifactId, ErasureProof, ImportRefusal, IndexPointer, Job, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE, Pin,
-    Publication, RECORD_MIRROR_FEATURE, TEXT_INDEXES_FEATURE,
+    ArtifactId, BackupMark, ErasureProof, ImportRefusal, IndexPointer, Job, OVERLAYS_FEATURE,
+    PARTITION_KEY_FEATURE, Pin, Publication, RECORD_MIRROR_FEATURE, TEXT_INDEXES_FEATURE,
 };
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Schema, WriteRequest};
@@ -26,8 +26,9 @@ use crate::state::{
     list_committed_imports,
 };
 
-/// These bound the size of the head. An import holds two schemas, and one import of the largest schema fits.
+/// These bound the size of the head.
 const MAX_JOB_COUNT: usize = 16;
+/// An import holds two schemas. A single import can exceed this limit, because those of a schema bound it.
 const MAX_JOB_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -85,6 +86,8 @@ pub enum Control {
     },
     Copy(CopyChange),
     Restore(RestoreChange),
+    /// See [`Head::backup_marks`].
+    RecordBackup(BackupMark),
     ExtendImportSchema {
         job_id: u64,
         schema: Schema,
@@ -233,6 +236,11 @@ impl Control {
         }
         match self {
             Self::Restore(change) => change.apply(name, head, now_ms, limits)?,
+            Self::RecordBackup(mark) => {
+                check_readable_namespace(name, head)?;
+                head.schema.as_ref().ok_or_else(|| create_missing_namespace_error(name))?;
+                head.record_backup_mark(*mark);
+            }
             Self::Retention(change) => change.apply(name, head, now_ms, limits)?,
             Self::BeginImport(request) => request.apply(head, now_ms, limits)?,
             Self::Copy(change) => change.apply(head, now_ms, limits)?,
@@ -425,7 +433,8 @@ pub(super) fn check_job_bytes(head: &Head) -> Result<()> {
     let byte_count =
         pagevec_storage::seal("", &Vec::from_iter(head.jobs.iter().filter(|job| is_import_or_export(job))))
             .len();
-    if byte_count > MAX_JOB_BYTES {
+    let import_count = head.jobs.iter().filter(|job| matches!(job.kind, JobKind::Import(_))).count();
+    if byte_count > MAX_JOB_BYTES && import_count > 1 {
         let message = format!(
             "the schemas of the open imports would take {byte_count} bytes, and the limit is {MAX_JOB_BYTES}"
         );
@@ -536,6 +545,7 @@ mod tests {
             Job { id: version, expires_at_ms: None, kind };
             MAX_SNAPSHOT_COUNT + MAX_DELETION_SNAPSHOT_COUNT
         ];
+        head.backup_marks = vec![(u64::MAX, 1 << 20); pagevec_catalog::MAX_BACKUP_MARK_COUNT];
         head.purge.proof.blocking_job_ids = vec![version; head.jobs.len() + MAX_JOB_COUNT];
         let identity = WriteIdentity {
             key_hash: Some(u64::MAX),

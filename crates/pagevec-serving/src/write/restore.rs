@@ -1,16 +1,16 @@
 //! The state transitions of a restore from a backup. A repetition of any of them has no further effect.
 //! See `journal/backups.md`.
 
-use std::ops::Range;
-
-use pagevec_catalog::{Job, Pin, RESTORES_FEATURE, RestoreProgress, RestoreStep};
+use pagevec_catalog::{
+    HISTORY_FEATURE, Job, NamespaceHistory, Pin, Purge, RESTORES_FEATURE, RestoreProgress, RestoreStep,
+};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::SchemaUpdate;
 use serde::{Deserialize, Serialize};
 
 use super::import_jobs::begin_import;
 use super::import_receipts::BackupReceipts;
-use super::operation::Control;
+use super::operation::{Control, is_maintenance};
 use super::retention::create_snapshot;
 use crate::limits::Limits;
 use crate::state::{Head, ImportState, JobKind, find_snapshot};
@@ -32,7 +32,7 @@ pub struct BackupSnapshot {
 /// One request of a restore. `restore_id` is [`RestoreProgress::id`], and `step_index` is [`RestoreStep::index`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
-#[allow(missing_docs, reason = "the fields are those of `RestoreProgress` and `Head`")]
+#[allow(missing_docs, reason = "the fields are those of `RestoreProgress`, `Pin` and `Head`")]
 pub enum RestoreChange {
     /// Requires a namespace that does not exist. It replaces an unfinished restore of another backup. Unless it
     /// `undoes_deletion`, it fails if the namespace of the backup has been deleted in this bucket.
@@ -40,15 +40,9 @@ pub enum RestoreChange {
     /// Discards the rows of the previous step, and opens an import.
     BeginStep { restore_id: u64, step_index: u32, declaration: SchemaUpdate, receipts: BackupReceipts },
     /// Pins the published rows of a step.
-    AddSnapshot { restore_id: u64, step_index: u32, snapshot: BackupSnapshot },
-    /// Opens the namespace to clients, with the published rows of a step. `skipped_versions` are those of the backup.
-    Finish {
-        restore_id: u64,
-        step_index: u32,
-        origin_time_ms: u64,
-        created_at_ms: u64,
-        skipped_versions: Vec<Range<u64>>,
-    },
+    AddSnapshot { restore_id: u64, step_index: u32, snapshot: BackupSnapshot, erased_version: Option<u64> },
+    /// Opens the namespace to clients, with the published rows of a step.
+    Finish { restore_id: u64, step_index: u32, created_at_ms: u64, history: NamespaceHistory },
 }
 
 impl From<RestoreChange> for Control {
@@ -68,6 +62,11 @@ impl RestoreChange {
                     None => check_destination(name, head, origin_time_ms, undoes_deletion)?,
                 }
                 head.features.reader.insert(RESTORES_FEATURE.to_owned());
+                head.features.writer.insert(HISTORY_FEATURE.to_owned());
+                // The backup has rows that a proof covers. The leader may be about to record one.
+                head.jobs.retain(|job| !is_maintenance(job));
+                let requested_version = head.purge.requested_version.min(backup_version);
+                head.purge = Purge { requested_version, ..Purge::default() };
                 head.restore =
                     Some(RestoreProgress { id: head.version, backup_checksum, backup_version, step: None });
             }
@@ -91,25 +90,23 @@ impl RestoreChange {
                 let step = Some(RestoreStep { index: step_index, import_id: head.version });
                 head.restore = Some(RestoreProgress { step, ..progress });
             }
-            Self::AddSnapshot { restore_id, step_index, ref snapshot } => {
+            Self::AddSnapshot { restore_id, step_index, ref snapshot, erased_version } => {
                 check_published_step(name, head, restore_id, step_index)?;
                 if find_snapshot(name, head, &snapshot.name).is_err() {
                     let pin = Pin {
                         original_version: Some(snapshot.original_version),
+                        erased_version,
                         ..Pin::new(head.version - 1, Some(snapshot.name.clone()), snapshot.created_at_ms)
                     };
                     create_snapshot(name, head, pin)?;
                 }
             }
-            Self::Finish { origin_time_ms, .. }
-                if head.restore.is_none() && head.origin_time_ms == Some(origin_time_ms) => {}
-            Self::Finish { restore_id, step_index, origin_time_ms, created_at_ms, ref skipped_versions } => {
+            Self::Finish { restore_id, .. } if head.finished_restore_id == Some(restore_id) => {}
+            Self::Finish { restore_id, step_index, created_at_ms, ref history } => {
                 check_published_step(name, head, restore_id, step_index)?;
-                let backup_version = find_restore(name, head, restore_id)?.backup_version;
-                head.skipped_versions = skipped_versions.clone();
-                head.skipped_versions.push(backup_version + 1..head.version);
+                head.restore_history(history, find_restore(name, head, restore_id)?.backup_version);
                 head.restore = None;
-                head.origin_time_ms = Some(origin_time_ms);
+                head.finished_restore_id = Some(restore_id);
                 head.created_at_ms = created_at_ms;
             }
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagevec_catalog::{Job, Pin, Publication, PublicationKind};
+use pagevec_catalog::{Job, LostSnapshot, Pin, Publication, PublicationKind};
 use pagevec_error::{Error, ErrorCode, Result};
 use serde::{Deserialize, Serialize};
 
@@ -73,27 +73,33 @@ impl RetentionChange {
                 create_snapshot(name, head, Pin::new(head.version - 1, Some(snapshot_name.clone()), now_ms))?;
             }
             Self::ReleaseSnapshot { snapshot_name, pinned_version } => {
-                let (job_id, pin) = find_snapshot(name, head, snapshot_name)?;
+                let (job_id, snapshot_version) = match find_lost_snapshot(head, snapshot_name) {
+                    Some(lost) => (None, lost.original_version),
+                    None => {
+                        find_snapshot(name, head, snapshot_name).map(|(id, pin)| (Some(id), pin.version))?
+                    }
+                };
                 // Each creation publishes a version, so no two snapshots ever pin the same one.
-                if let Some(version) = pinned_version.filter(|&version| version != pin.version) {
+                if let Some(version) = pinned_version.filter(|&version| version != snapshot_version) {
                     let message = format!(
-                        "snapshot {snapshot_name:?} has version {}, not {version}; it may have been released and \
-                         created again",
-                        pin.version
+                        "snapshot {snapshot_name:?} has version {snapshot_version}, not {version}; it may have been \
+                         released and created again"
                     );
                     return Err(Error::new(ErrorCode::Conflict, message));
                 }
-                head.jobs.retain(|job| job.id != job_id);
+                head.jobs.retain(|job| Some(job.id) != job_id);
+                head.lost_snapshots.retain(|lost| lost.name != *snapshot_name);
             }
             Self::RestoreSnapshot { snapshot_name, pinned_head } => {
                 // Only the pin has kept the artifacts of `pinned_head` from garbage collection.
-                if find_snapshot(name, head, snapshot_name)?.1.version != pinned_head.version {
+                let pin = find_snapshot(name, head, snapshot_name)?.1.clone();
+                if pin.version != pinned_head.version {
                     let message = format!(
                         "snapshot {snapshot_name:?} was released and created again during the request"
                     );
                     return Err(Error::new(ErrorCode::Conflict, message));
                 }
-                restore_version(name, head, pinned_head, now_ms)?;
+                restore_version(name, head, &pin, pinned_head, now_ms)?;
             }
             Self::Purge => {
                 // An upload that is not committed can hold the rows of a write that was repeated and then deleted.
@@ -118,8 +124,17 @@ impl RetentionChange {
     }
 }
 
+/// Includes the lost snapshots, which backups keep until a client releases them.
 fn list_permanent_names(head: &Head) -> Vec<&str> {
-    head.list_snapshots().filter(|(_, job, _)| job.expires_at_ms.is_none()).map(|(name, ..)| name).collect()
+    let snapshots = head.list_snapshots().filter(|(_, job, _)| job.expires_at_ms.is_none());
+    snapshots
+        .map(|(name, ..)| name)
+        .chain(head.lost_snapshots.iter().map(|lost| lost.name.as_str()))
+        .collect()
+}
+
+fn find_lost_snapshot<'a>(head: &'a Head, snapshot_name: &str) -> Option<&'a LostSnapshot> {
+    head.lost_snapshots.iter().find(|lost| lost.name == snapshot_name)
 }
 
 fn add_snapshot(head: &mut Head, pin: Pin, expires_at_ms: Option<u64>) {
@@ -130,6 +145,11 @@ pub(super) fn create_snapshot(name: &str, head: &mut Head, pin: Pin) -> Result<(
     let snapshot_name = pin.name.as_deref().unwrap_or_default();
     let message = if let Ok((_, pin)) = find_snapshot(name, head, snapshot_name) {
         format!("namespace {name:?} already has the snapshot {snapshot_name:?}, of version {}", pin.version)
+    } else if let Some(LostSnapshot { original_version, .. }) = find_lost_snapshot(head, snapshot_name) {
+        format!(
+            "namespace {name:?} has lost the snapshot {snapshot_name:?} of version {original_version}, which backups \
+             keep until it is released"
+        )
     } else if list_permanent_names(head).len() >= MAX_SNAPSHOT_COUNT {
         format!("namespace {name:?} has reached the limit of {MAX_SNAPSHOT_COUNT} snapshots")
     } else {
@@ -157,6 +177,8 @@ fn delete_namespace(name: &str, head: &mut Head, now_ms: u64) -> Result<()> {
         purge: head.purge.clone(),
         origin_time_ms: Some(head.get_origin_time_ms()),
         skipped_versions: head.skipped_versions.clone(),
+        discarded_versions: head.discarded_versions.clone(),
+        backup_marks: head.backup_marks.clone(),
         ..Head::default()
     };
     Ok(())
@@ -168,7 +190,7 @@ fn add_deletion_snapshot(head: &mut Head, now_ms: u64, expires_at_ms: u64) {
     head.jobs.drain(..head.jobs.len().saturating_sub(MAX_DELETION_SNAPSHOT_COUNT));
 }
 
-fn restore_version(name: &str, head: &mut Head, pinned: &Head, now_ms: u64) -> Result<()> {
+fn restore_version(name: &str, head: &mut Head, pin: &Pin, pinned: &Head, now_ms: u64) -> Result<()> {
     if let Some((job_id, _)) = list_committed_imports(head).next() {
         let message = format!(
             "import {job_id} of namespace {name:?} is committed but not published: wait for it, or cancel it"
@@ -180,7 +202,11 @@ fn restore_version(name: &str, head: &mut Head, pinned: &Head, now_ms: u64) -> R
     head.restore_import_receipts(pinned);
     (head.schema, head.index) = (pinned.schema.clone(), pinned.index);
     head.restore_log(pinned);
-    (head.created_at_ms, head.discarded_at_ms) = (pinned.created_at_ms, Some(now_ms));
+    // The pinned head of a snapshot from a backup has the creation time of a step of that restore.
+    if pin.original_version.is_none() {
+        head.created_at_ms = pinned.created_at_ms;
+    }
+    head.discarded_at_ms = Some(now_ms);
     advance_update_time(head, now_ms);
     if let Some(&measured) = pinned.publications.back() {
         let (version, kind) = (head.version, PublicationKind::Restore);

@@ -56,15 +56,15 @@ fn unfinished_restore_refuses_clients_and_the_delayed_requests_of_a_replaced_one
             receipts: Default::default(),
         };
         let finish = |step_index| RestoreChange::Finish {
-            skipped_versions: Vec::new(),
             restore_id,
             step_index,
-            origin_time_ms: 1,
             created_at_ms: 1,
+            history: Default::default(),
         };
         let snapshot =
             BackupSnapshot { name: "late".into(), version: 1, original_version: 1, created_at_ms: 1 };
-        let add_snapshot = RestoreChange::AddSnapshot { restore_id, step_index: 1, snapshot };
+        let add_snapshot =
+            RestoreChange::AddSnapshot { restore_id, step_index: 1, snapshot, erased_version: None };
         for change in [begin_step(0), begin_step(1), begin_step(4), finish(1), finish(3), add_snapshot] {
             assert_eq!(simulation.change_restore(NAME, change).await.unwrap_err().code, ErrorCode::Conflict);
         }

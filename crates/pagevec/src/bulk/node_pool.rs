@@ -145,6 +145,8 @@ pub struct NodePool {
     upload_window: Arc<TransferWindow>,
     request_count: Arc<AtomicUsize>,
     retry_timeout: Duration,
+    /// Whether `--url` was known to be a standby when the command began.
+    is_standby: bool,
 }
 
 impl NodePool {
@@ -157,8 +159,10 @@ impl NodePool {
     /// Fails at once if `--url` is unreachable. Uses only `--url` if the key may not list the members, or if
     /// their addresses are unreachable from here, as behind a load balancer.
     pub async fn connect_to_cluster(arguments: &PoolArguments) -> anyhow::Result<Self> {
-        let client = Client::new(&arguments.client)?;
-        let members = match client.get_json::<Status>("/v1/status?page_size=1").await {
+        let client = Client::new(&arguments.client)?.limit_retries(arguments.retry_timeout.into());
+        let status = client.get_json::<Status>("/v1/status?page_size=1").await;
+        let is_standby = status.as_ref().is_ok_and(|status| status.is_standby);
+        let members = match status {
             Ok(status) if !arguments.no_discovery => select_connected_members(&client, status.members).await,
             Err(error) if !error.is::<ResponseError>() => return Err(error),
             _ => Vec::new(),
@@ -180,7 +184,19 @@ impl NodePool {
             upload_window: Arc::new(TransferWindow::new(READ_TIMEOUT / 4)),
             request_count: Arc::default(),
             retry_timeout: arguments.retry_timeout.into(),
+            is_standby,
         })
+    }
+
+    /// Like [`Self::connect_to_cluster`], for a command that would wait for a promotion once per namespace.
+    pub async fn connect_to_active_fleet(arguments: &PoolArguments) -> anyhow::Result<Self> {
+        let pool = Self::connect_to_cluster(arguments).await?;
+        let url = &arguments.client.url;
+        anyhow::ensure!(
+            !pool.is_standby,
+            "--url {url} is a standby, which only reads: name a node of the active fleet"
+        );
+        Ok(pool)
     }
 
     /// Rotates over the best class of nodes: those not avoided, and among them the indexers.
@@ -242,6 +258,7 @@ impl NodePool {
     async fn send_attempt<T>(
         &self,
         upload_bytes: usize,
+        retry_timeout: Duration,
         send: &impl AsyncFn(Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let (mut node, mut permit) = self.acquire_node(upload_bytes).await;
@@ -250,26 +267,34 @@ impl NodePool {
             drop(permit.take());
             node = &self.nodes[0];
         }
-        let outcome = send(node.client.clone()).await;
+        let outcome = send(node.client.clone().limit_retries(retry_timeout)).await;
         if outcome.as_ref().is_err_and(|error| !is_refusal(error) || has_status(error, 413)) {
             node.record_failure();
         }
         outcome
     }
 
-    async fn repeat_attempt<T>(&self, attempt: impl AsyncFn() -> anyhow::Result<T>) -> anyhow::Result<T> {
-        let mut first_failure_time = None;
+    /// Passes to each attempt what remains of `--retry-timeout`, which counts from the first failure.
+    async fn repeat_attempt<T>(
+        &self,
+        attempt: impl AsyncFn(Duration) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let mut remaining_time = self.retry_timeout;
+        let mut last_failure_time = None::<Instant>;
         loop {
-            match attempt().await {
-                Err(error)
-                    if !is_refusal(&error)
-                        && first_failure_time.get_or_insert_with(Instant::now).elapsed()
-                            < self.retry_timeout =>
-                {
-                    tokio::time::sleep(RETRY_DELAY.mul_f64(rand::random_range(1.0..2.0))).await;
-                }
+            let error = match attempt(remaining_time).await {
+                Err(error) if !is_refusal(&error) => error,
                 outcome => return outcome,
+            };
+            let retry_duration =
+                error.downcast_ref().map_or(Duration::ZERO, |error: &ResponseError| error.retry_duration);
+            let elapsed =
+                last_failure_time.replace(Instant::now()).map_or(retry_duration, |time| time.elapsed());
+            remaining_time = remaining_time.saturating_sub(elapsed);
+            if remaining_time.is_zero() {
+                return Err(error);
             }
+            tokio::time::sleep(RETRY_DELAY.mul_f64(rand::random_range(1.0..2.0))).await;
         }
     }
 
@@ -278,14 +303,16 @@ impl NodePool {
         &self,
         send: impl AsyncFn(Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        self.repeat_attempt(async || self.send_attempt(0, &send).await).await
+        self.repeat_attempt(async |timeout| self.send_attempt(0, timeout, &send).await).await
     }
 
     /// Uploads `body` beside as many other uploads as the link can complete in time.
     pub async fn put_bytes(&self, path: &str, body: Bytes) -> anyhow::Result<Bytes> {
         let send = async |client: Client| client.send_bytes(Method::PUT, path, body.clone()).await;
-        let attempt = async || {
-            self.upload_window.run_request(body.len() as u64, self.send_attempt(body.len(), &send)).await
+        let attempt = async |timeout| {
+            self.upload_window
+                .run_request(body.len() as u64, self.send_attempt(body.len(), timeout, &send))
+                .await
         };
         // A restart can lower the body limit of a node, which is avoided after its 413.
         for _ in 1..self.nodes.len() {

@@ -15,6 +15,7 @@ use pagevec_node::{
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
 
+use super::backup::routes::ImportAccess;
 use super::formats::Matrix;
 use super::import_authorization::{authorize_commit, authorize_declaration};
 use super::input::InputFile;
@@ -120,6 +121,7 @@ struct ExtendSchemaRequest {
 
 async fn extend_import_schema(
     State(state): State<ApiState>,
+    _: ImportAccess,
     Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     path: JobPath,
@@ -164,6 +166,7 @@ struct PartParameters {
 
 async fn put_import_part(
     State(state): State<ApiState>,
+    _: ImportAccess,
     Authorized(scope): Authorized,
     path: JobPath,
     parameters: Result<Query<PartParameters>, QueryRejection>,
@@ -222,6 +225,7 @@ fn decode_part(bytes: &[u8], first_id: Option<u64>) -> Result<RowBatch, ApiError
 
 async fn commit_import(
     State(state): State<ApiState>,
+    _: ImportAccess,
     Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     path: JobPath,
@@ -251,6 +255,7 @@ async fn get_import(
 
 async fn cancel_import(
     State(state): State<ApiState>,
+    _: ImportAccess,
     Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     path: JobPath,
@@ -266,6 +271,7 @@ struct EmptyRequest {}
 
 async fn abort_import(
     State(state): State<ApiState>,
+    _: ImportAccess,
     Authorized(scope): Authorized,
     attempt: AttemptHeaders,
     path: JobPath,

@@ -16,15 +16,15 @@ use tokio::process::Command;
 use crate::support::{Api, Node, Reply, create_command, expect_failure, start_store, wait_until};
 
 /// A request that a gateway has received.
-struct Request {
+pub struct Request {
     store_api: Api,
     head: Parts,
-    target: String,
+    pub target: String,
     body: Bytes,
 }
 
 impl Request {
-    async fn forward_to_store(&self) -> Response<Bytes> {
+    pub async fn forward_to_store(&self) -> Response<Bytes> {
         let request = self.store_api.create_request(self.head.method.clone(), &self.target);
         let reply = request.headers(self.head.headers.clone()).body(self.body.clone()).send().await.unwrap();
         let (status, headers) = (reply.status(), reply.headers().clone());
@@ -34,7 +34,7 @@ impl Request {
     }
 }
 
-fn create_error(status: StatusCode, code: &str) -> Response<Bytes> {
+pub fn create_error(status: StatusCode, code: &str) -> Response<Bytes> {
     Response::builder().status(status).body(format!("<Error><Code>{code}</Code></Error>").into()).unwrap()
 }
 
@@ -46,7 +46,7 @@ async fn start_server(router: axum::Router) -> String {
 }
 
 /// Returns the URL of a server whose requests to `store` go through `handle_request`.
-async fn start_store_proxy<F: Future<Output = Response<Bytes>> + Send>(
+pub async fn start_store_proxy<F: Future<Output = Response<Bytes>> + Send>(
     store: &TestStore,
     handle_request: impl FnOnce(Request) -> F + Clone + Send + Sync + 'static,
 ) -> String {

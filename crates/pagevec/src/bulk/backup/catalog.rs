@@ -1,77 +1,29 @@
-//! The catalog, which is the only mutable file of a backup, and the index that it names.
+//! The catalog, which is the only mutable file of a backup, and names its index.
 //!
 //! The names of fields and files are the stored format: see `docs/internals/format.md`.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
-use std::time::{SystemTime, UNIX_EPOCH};
-
-use anyhow::{Context, ensure};
-use pagevec_node::{BackupSnapshot, BackupStatus, VersionMetadata};
+use anyhow::{Context, bail, ensure};
+use pagevec_node::BackupMark;
 use pagevec_storage::{ObjectVersion, seal, unseal};
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::packs::Pack;
+use super::get_unix_time_ms;
+use super::index::BackupIndex;
 use crate::bulk::export::OutputDirectory;
-use crate::bulk::protocol::WireSchema;
+use crate::output::eprint_line;
 
-const CATALOG_NAME: &str = "catalog";
-const BACKUP_FORMAT: u32 = 1;
-
-/// The positions of rows, by the name of their pack.
-pub type RowSet = BTreeMap<String, RoaringBitmap>;
-/// The namespaces of one backup, by name.
-pub type BackupIndex = BTreeMap<String, NamespaceRecord>;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NamespaceRecord {
-    /// See [`pagevec_node::BackupStatus::origin_time_ms`].
-    pub origin_time_ms: u64,
-    /// See [`BackupStatus::skipped_versions`].
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub skipped_versions: Vec<Range<u64>>,
-    /// The version of `current`.
-    pub version: u64,
-    /// No pack has a row that was deleted up to this version, unless a snapshot has it.
-    pub purged_version: u64,
-    pub current: VersionRecord,
-    /// Oldest first.
-    pub snapshots: Vec<(BackupSnapshot, VersionRecord)>,
-    pub packs: BTreeMap<String, Pack>,
-}
-
-/// All content of one version.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct VersionRecord {
-    pub schema: WireSchema,
-    pub metadata: VersionMetadata,
-    pub rows: RowSet,
-}
-
-impl NamespaceRecord {
-    /// Returns the versions of the snapshots, and then the current one.
-    pub fn list_versions(&self) -> impl Iterator<Item = &VersionRecord> {
-        self.snapshots.iter().map(|(_, version)| version).chain([&self.current])
-    }
-
-    /// Returns whether `status` describes the version of this record or a successor of it.
-    pub fn is_ancestor_of(&self, status: &BackupStatus) -> bool {
-        status.origin_time_ms == self.origin_time_ms
-            && status.version >= self.version
-            && !status.skipped_versions.iter().any(|versions| versions.contains(&self.version))
-    }
-
-    pub fn describe_content(&self) -> String {
-        let row_count: u64 = self.current.rows.values().map(RoaringBitmap::len).sum();
-        format!("{row_count} rows of version {} and {} snapshots", self.version, self.snapshots.len())
-    }
-}
+pub const CATALOG_NAME: &str = "catalog";
+const BACKUP_FORMAT: u32 = 2;
 
 /// Each backup command increments `generation` when it begins, and starts the names of its files with it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
+    /// That of `last_backup`.
     backup_format: u32,
+    /// Random. Format 1 has none.
+    #[serde(default)]
+    destination_id: Option<u64>,
     pub generation: u64,
     /// Random. Tells apart the commands that propose one generation.
     command_id: u64,
@@ -87,14 +39,15 @@ pub struct CompleteBackup {
     pub time_ms: u64,
 }
 
-pub fn format_index_name(generation: u64) -> String {
-    format!("{generation:08}-namespaces.index")
+/// Returns the names of the index and of its copy. No pack can be used without one of them.
+pub fn format_index_names(generation: u64) -> [String; 2] {
+    ["index", "index-copy"].map(|suffix| format!("{generation:08}-namespaces.{suffix}"))
 }
 
 /// Returns the generation that has written the file `name`, if it is an index or a file of a pack.
 pub fn parse_generation(name: &str) -> Option<u64> {
-    let is_backup_file =
-        matches!(name.rsplit_once('.')?.1, "index" | "rows" | "digests") && !name.contains('/');
+    let is_backup_file = matches!(name.rsplit_once('.')?.1, "index" | "index-copy" | "rows" | "digests")
+        && !name.contains('/');
     name.split_once('-')?.0.parse().ok().filter(|_| is_backup_file)
 }
 
@@ -108,7 +61,7 @@ impl Catalog {
         };
         let catalog: Self = unseal(CATALOG_NAME, &content)?;
         ensure!(
-            catalog.backup_format == BACKUP_FORMAT,
+            catalog.backup_format <= BACKUP_FORMAT,
             "the backup has format {}, and this release has format {BACKUP_FORMAT}: upgrade pagevec",
             catalog.backup_format
         );
@@ -120,18 +73,37 @@ impl Catalog {
         let command_id = rand::random();
         let (catalog, version) = match Self::read_catalog(directory).await? {
             Some((catalog, version)) => {
-                (Self { generation: catalog.generation + 1, command_id, ..catalog }, version)
+                let destination_id = catalog.destination_id.or(Some(command_id));
+                (Self { generation: catalog.generation + 1, command_id, destination_id, ..catalog }, version)
             }
             None => {
                 ensure!(
                     directory.list_sizes().await?.is_empty(),
                     "it is not empty, and has no file {CATALOG_NAME:?}"
                 );
-                (Self { backup_format: BACKUP_FORMAT, generation: 1, command_id, last_backup: None }, None)
+                (
+                    Self {
+                        backup_format: BACKUP_FORMAT,
+                        destination_id: Some(command_id),
+                        generation: 1,
+                        command_id,
+                        last_backup: None,
+                    },
+                    None,
+                )
             }
         };
         directory.swap_file(CATALOG_NAME, seal(CATALOG_NAME, &catalog), version.as_ref()).await?;
         Ok(catalog)
+    }
+
+    /// Returns what this generation stores in each head. A copy of the destination continues under another id.
+    pub fn compute_mark(&self, directory: &OutputDirectory) -> anyhow::Result<BackupMark> {
+        let location = match directory {
+            OutputDirectory::Local(path) => format!("{:?}", path.canonicalize()?),
+            OutputDirectory::Remote { .. } => directory.identify_output()?,
+        };
+        Ok((xxh3_64_with_seed(location.as_bytes(), self.destination_id.unwrap_or(0)), self.generation))
     }
 
     /// Fails if a later generation has begun. Returns the version of the file.
@@ -145,25 +117,41 @@ impl Catalog {
 
     /// Makes `index` the last backup.
     pub async fn commit_index(&self, directory: &OutputDirectory, index: &BackupIndex) -> anyhow::Result<()> {
-        let name = format_index_name(self.generation);
+        let [name, copy_name] = format_index_names(self.generation);
         let content = seal(&name, index);
-        let last_backup = Some(CompleteBackup {
-            generation: self.generation,
-            index_bytes: content.len() as u64,
-            time_ms: SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64,
-        });
-        directory.write_file(&name, content.into()).await?;
+        let index_bytes = content.len() as u64;
+        for name in [name, copy_name] {
+            directory.write_file(&name, content.to_vec()).await?;
+        }
+        let last_backup =
+            Some(CompleteBackup { generation: self.generation, index_bytes, time_ms: get_unix_time_ms() });
+        let catalog = Self { backup_format: BACKUP_FORMAT, last_backup, ..*self };
         let version = self.check_generation(directory).await?;
-        directory
-            .swap_file(CATALOG_NAME, seal(CATALOG_NAME, &Self { last_backup, ..*self }), version.as_ref())
-            .await
+        directory.swap_file(CATALOG_NAME, seal(CATALOG_NAME, &catalog), version.as_ref()).await
     }
-}
 
-impl CompleteBackup {
+    /// Reads the index of the last backup, which is empty before the first.
     pub async fn read_index(&self, directory: &OutputDirectory) -> anyhow::Result<BackupIndex> {
-        let name = format_index_name(self.generation);
-        let context = name.clone();
-        directory.read_verified(&name, self.index_bytes, move |content| Ok(unseal(&context, content)?)).await
+        let Some(CompleteBackup { generation, index_bytes, .. }) = self.last_backup else {
+            return Ok(BackupIndex::default());
+        };
+        let [name, copy_name] = format_index_names(generation);
+        let (context, backup_format) = (name.clone(), self.backup_format);
+        let decode = move |content: &[u8]| match backup_format {
+            1 => Ok(BackupIndex { namespaces: unseal(&context, content)?, ..Default::default() }),
+            _ => Ok(unseal(&context, content)?),
+        };
+        match directory.read_verified(&name, index_bytes, decode.clone()).await {
+            Err(error) if backup_format > 1 => {
+                match directory.read_verified(&copy_name, index_bytes, decode).await {
+                    Ok(index) => {
+                        eprint_line!("warning: using {copy_name}: {error:#}");
+                        Ok(index)
+                    }
+                    Err(copy_error) => bail!("{error:#}; {copy_error:#}"),
+                }
+            }
+            result => result,
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! `pagevec backup`: one generation of a destination.
 
 use std::cell::Cell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
@@ -8,12 +9,18 @@ use std::time::Instant;
 use anyhow::Context;
 use bytesize::ByteSize;
 use futures::{FutureExt, StreamExt};
+use pagevec_node::BackupMark;
 use serde::Deserialize;
 
-use super::catalog::{BackupIndex, Catalog, NamespaceRecord, format_index_name, parse_generation};
-use super::namespace_backup::back_up_namespace;
+use super::catalog::{Catalog, parse_generation};
+use super::cleanup::{
+    delete_unused_files, list_confirmed_files, list_uncommitted_files, write_with_eviction,
+};
+use super::files::is_disk_full;
+use super::index::{BackupIndex, FailureRecord, NamespaceRecord};
+use super::namespace_backup::{NamespaceFailure, back_up_namespace};
 use super::packs::{DIGESTS_SUFFIX, PackDigests, ROWS_SUFFIX, StoredPack, format_namespace_tag};
-use super::{PARALLEL_NAMESPACE_COUNT, SharedArguments, report_failures};
+use super::{PARALLEL_NAMESPACE_COUNT, SharedArguments, get_unix_time_ms, report_failures};
 use crate::bulk::export::{OutputDirectory, StopSignal};
 use crate::bulk::node_pool::NodePool;
 use crate::bulk::run_until_stopped;
@@ -37,25 +44,46 @@ pub struct BackupContext {
     pub stop_signal: StopSignal,
     /// The bytes of the packs that this command has stored.
     pub written_bytes: Cell<u64>,
-    /// The files from before this command.
-    file_sizes: BTreeMap<String, u64>,
-    /// The names of the packs that interrupted commands have stored since the last backup, by namespace tag.
-    uncommitted_packs: BTreeMap<String, Vec<String>>,
+    pub mark: BackupMark,
+    previous_index: BackupIndex,
 }
 
-impl BackupContext {
-    /// Returns the packs of `previous` and of interrupted commands, without those that have lost a file.
-    pub async fn find_reusable_packs(
+/// One listing of the destination.
+struct StoredFiles {
+    sizes: BTreeMap<String, u64>,
+    /// The names of the packs that failed or interrupted backups have stored, by namespace tag.
+    pending_packs: BTreeMap<String, Vec<String>>,
+}
+
+impl StoredFiles {
+    async fn list_files(context: &BackupContext) -> anyhow::Result<Self> {
+        let sizes = list_confirmed_files(&context.directory).await?;
+        // The command of the last backup may still be deleting the other files of its own and of earlier generations.
+        let last_generation = context.catalog.last_backup.map(|backup| backup.generation);
+        let new_names = sizes.keys().filter(|name| parse_generation(name) > last_generation);
+        let new_packs = new_names.filter_map(|name| name.strip_suffix(DIGESTS_SUFFIX));
+        let mut pending_packs = BTreeMap::<_, Vec<_>>::new();
+        for name in new_packs.chain(context.previous_index.list_pending_packs().map(String::as_str)) {
+            let tag = name.split('-').nth(1).unwrap_or_default();
+            pending_packs.entry(tag.to_owned()).or_default().push(name.to_owned());
+        }
+        Ok(Self { sizes, pending_packs })
+    }
+
+    /// Returns the packs of `previous` and the pending ones, without those that have lost a file.
+    async fn find_reusable_packs(
         &self,
+        directory: &OutputDirectory,
         namespace: &str,
         previous: Option<&NamespaceRecord>,
     ) -> BTreeMap<String, StoredPack> {
-        let get_size = |name: &str, suffix: &str| self.file_sizes.get(&format!("{name}{suffix}")).copied();
+        let get_size = |name: &str, suffix: &str| self.sizes.get(&format!("{name}{suffix}")).copied();
         let mut packs = previous.map(|record| record.packs.clone()).unwrap_or_default();
-        for name in self.uncommitted_packs.get(&format_namespace_tag(namespace)).into_iter().flatten() {
-            let size = get_size(name, DIGESTS_SUFFIX).unwrap_or(0);
+        for name in self.pending_packs.get(&format_namespace_tag(namespace)).into_iter().flatten() {
             // The command may have been killed while it wrote this file.
-            if let Ok(digests) = PackDigests::read_digests(&self.directory, name, size).await {
+            if let Some(size) = get_size(name, DIGESTS_SUFFIX)
+                && let Ok(digests) = PackDigests::read_digests(directory, name, size).await
+            {
                 packs.insert(name.clone(), digests.pack);
             }
         }
@@ -70,18 +98,66 @@ impl BackupContext {
     }
 }
 
-fn group_uncommitted_packs(
-    catalog: &Catalog,
-    file_sizes: &BTreeMap<String, u64>,
-) -> BTreeMap<String, Vec<String>> {
-    // The command of the last backup may still be deleting the files of its own and of earlier generations.
-    let last_generation = catalog.last_backup.map(|backup| backup.generation);
-    let names = file_sizes.keys().filter(|name| parse_generation(name) > last_generation);
-    let mut packs = BTreeMap::<_, Vec<_>>::new();
-    for name in names.filter_map(|name| name.strip_suffix(DIGESTS_SUFFIX)) {
-        packs.entry(name.split('-').nth(1).unwrap_or_default().to_owned()).or_default().push(name.to_owned());
+impl BackupContext {
+    fn is_stopped(&self) -> bool {
+        self.stop_signal.clone().now_or_never().is_some()
     }
-    packs
+
+    /// Backs up the namespace `name`, and prints a success. Returns `None` if it does not exist.
+    async fn create_record(
+        &self,
+        files: &StoredFiles,
+        name: &str,
+    ) -> Result<Option<NamespaceRecord>, NamespaceFailure> {
+        let previous = self.previous_index.namespaces.get(name);
+        let packs = files.find_reusable_packs(&self.directory, name, previous).await;
+        let record = back_up_namespace(self, name, previous, packs).await?;
+        match &record {
+            Some(record) => print_line!("{name}: {}", record.describe_content()),
+            None if previous.is_some() => print_line!("{name}: deleted"),
+            None => {}
+        }
+        Ok(record)
+    }
+
+    /// Repeats the `failures` that a full disk has caused, the smallest first. For each one, it deletes the useless files,
+    /// and then more and more pending packs of the larger ones.
+    async fn retry_with_free_space(
+        &self,
+        index: &mut BackupIndex,
+        failures: &mut Vec<NamespaceFailure>,
+    ) -> anyhow::Result<()> {
+        failures.sort_by_key(|failure| (is_disk_full(&failure.error), Reverse(failure.pending_packs.len())));
+        for failure_index in (0..failures.len()).rev() {
+            let mut eviction_count = 0;
+            while is_disk_full(&failures[failure_index].error) && !self.is_stopped() {
+                let candidates = failures[..failure_index].iter_mut();
+                let evictions =
+                    candidates.flat_map(|other| std::iter::from_fn(|| other.pending_packs.pop_last()));
+                if evictions.take(eviction_count).count() == 0 && eviction_count > 0 {
+                    break;
+                }
+                eviction_count = (2 * eviction_count).max(1);
+                let pending_packs = failures.iter().flat_map(|failure| &failure.pending_packs);
+                let packs = index.list_committed_packs().chain(pending_packs);
+                let names = list_uncommitted_files(&self.directory, packs).await?;
+                if names.is_empty() {
+                    continue;
+                }
+                self.directory.delete_files(names.into_iter().collect()).await?;
+                let name = failures[failure_index].name.clone();
+                match self.create_record(&StoredFiles::list_files(self).await?, &name).await {
+                    Ok(record) => {
+                        index.namespaces.extend(record.map(|record| (name, record)));
+                        failures.remove(failure_index);
+                        break;
+                    }
+                    Err(failure) => failures[failure_index] = failure,
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 async fn list_namespace_names(pool: &NodePool) -> anyhow::Result<BTreeSet<String>> {
@@ -104,87 +180,72 @@ async fn list_namespace_names(pool: &NodePool) -> anyhow::Result<BTreeSet<String
     }
 }
 
-/// Deletes the files up to `generation` that its `index` does not need. No later generation can need them.
-async fn delete_unused_files(
-    directory: &OutputDirectory,
-    generation: u64,
-    index: &BackupIndex,
-) -> anyhow::Result<()> {
-    let pack_names =
-        BTreeSet::from_iter(index.values().flat_map(|record| record.packs.keys().map(String::as_str)));
-    let index_name = format_index_name(generation);
-    let is_unused = |name: &String| {
-        parse_generation(name).is_some_and(|file_generation| file_generation <= generation)
-            && *name != index_name
-            && name.rsplit_once('.').is_some_and(|(stem, _)| !pack_names.contains(stem))
-    };
-    directory.delete_files(directory.list_sizes().await?.into_keys().filter(is_unused).collect()).await
-}
-
 /// Replaces the backup in the destination with one of all current namespaces.
 pub async fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
     let BackupArguments { destination, shared } = arguments;
     let start_time = Instant::now();
-    let pool = NodePool::connect_to_cluster(&shared.pool).await?;
+    let pool = NodePool::connect_to_active_fleet(&shared.pool).await?;
     let mut names = list_namespace_names(&pool).await?;
     let describe_failure = || format!("cannot use the destination {destination}");
     let directory =
         Arc::new(OutputDirectory::open(&destination, &shared.connection).with_context(describe_failure)?);
     let _lock = directory.lock_output().await.with_context(describe_failure)?;
-    let catalog = Catalog::begin_generation(&directory).await.with_context(describe_failure)?;
-    let previous_index = match catalog.last_backup {
-        Some(backup) => backup.read_index(&directory).await.with_context(describe_failure)?,
-        None => BackupIndex::new(),
-    };
-    names.extend(previous_index.keys().cloned());
-    let file_sizes = directory.list_sizes().await?;
+    let mut index = BackupIndex::default();
+    let begin_generation = async || Catalog::begin_generation(&directory).await;
+    let catalog =
+        write_with_eviction(&directory, &index, begin_generation).await.with_context(describe_failure)?;
+    let previous_index = catalog.read_index(&directory).await.with_context(describe_failure)?;
+    names.extend(previous_index.namespaces.keys().chain(previous_index.failures.keys()).cloned());
     let context = &BackupContext {
         pool,
-        directory,
         concurrency: shared.concurrency.get(),
         stop_signal: listen_for_stop()?.boxed().shared(),
         written_bytes: Cell::new(0),
-        uncommitted_packs: group_uncommitted_packs(&catalog, &file_sizes),
+        mark: catalog.compute_mark(&directory)?,
+        directory,
         catalog,
-        file_sizes,
+        previous_index,
     };
-    let is_stopped = || context.stop_signal.clone().now_or_never().is_some();
-    let names = futures::stream::iter(names).take_while(|_| std::future::ready(!is_stopped()));
-    let outcomes = names.map(async |name| {
-        let outcome = back_up_namespace(context, &name, previous_index.get(&name)).await;
-        (name, outcome)
-    });
+    let BackupContext { directory, catalog, previous_index, .. } = context;
+    let files = &StoredFiles::list_files(context).await.with_context(describe_failure)?;
+    let names = futures::stream::iter(names).take_while(|_| std::future::ready(!context.is_stopped()));
+    let outcomes =
+        names.map(async |name| Ok(context.create_record(files, &name).await?.map(|record| (name, record))));
     let mut outcomes = std::pin::pin!(outcomes.buffer_unordered(PARALLEL_NAMESPACE_COUNT));
-    let mut index = BackupIndex::new();
     let mut failures = Vec::new();
-    while let Some((name, outcome)) = outcomes.next().await {
+    while let Some(outcome) = outcomes.next().await {
         match outcome {
-            Ok(Some(record)) => {
-                print_line!("{name}: {}", record.describe_content());
-                index.insert(name, record);
-            }
-            Ok(None) if previous_index.contains_key(&name) => print_line!("{name}: deleted"),
-            Ok(None) => {}
-            Err(error) => {
-                index.extend(previous_index.get(&name).map(|record| (name.clone(), record.clone())));
-                failures.push((name, error));
-            }
+            Ok(record) => index.namespaces.extend(record),
+            Err(failure) => failures.push(failure),
         }
     }
-    anyhow::ensure!(!is_stopped(), "stopped by a signal; the previous backup is unchanged");
-    let generation = context.catalog.generation;
+    context.retry_with_free_space(&mut index, &mut failures).await?;
+    anyhow::ensure!(!context.is_stopped(), "stopped by a signal; the previous backup is unchanged");
+    let mut errors = Vec::new();
+    for NamespaceFailure { name, error, pending_packs } in failures {
+        index
+            .namespaces
+            .extend(previous_index.namespaces.get(&name).map(|record| (name.clone(), record.clone())));
+        let failure =
+            FailureRecord { time_ms: get_unix_time_ms(), message: format!("{error:#}"), pending_packs };
+        index.failures.insert(name.clone(), failure);
+        errors.push((name, error));
+    }
     run_until_stopped(context.stop_signal.clone(), async {
-        context.catalog.commit_index(&context.directory, &index).await?;
-        delete_unused_files(&context.directory, generation, &index).await
+        write_with_eviction(directory, &index, async || catalog.commit_index(directory, &index).await)
+            .await?;
+        delete_unused_files(directory, catalog.generation, previous_index, &index)
+            .await
+            .with_context(describe_failure)
     })
     .await?;
     report_failures(
-        &failures,
+        &errors,
         "the backup keeps their previous content, and has the current one of all others",
     )?;
     print_line!(
         "backed up {} namespaces to {destination} in {:.1} s, and wrote {} of rows",
-        index.len(),
+        index.namespaces.len(),
         start_time.elapsed().as_secs_f64(),
         ByteSize(context.written_bytes.get()).display().si()
     );

@@ -16,6 +16,19 @@ use crate::bulk::run_blocking;
 /// A download can be damaged in transit.
 const MAX_READ_COUNT: usize = 3;
 
+fn ignore_missing_file<T>(result: std::io::Result<T>) -> std::io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns whether the deletion of other files can remove the cause of `error`.
+pub fn is_disk_full(error: &anyhow::Error) -> bool {
+    let mut kinds = error.chain().filter_map(|cause| cause.downcast_ref().map(std::io::Error::kind));
+    kinds.any(|kind| matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+}
+
 impl OutputDirectory {
     /// Returns the size of each file by its name, without opening one. Omits the hidden ones.
     pub(super) async fn list_sizes(&self) -> anyhow::Result<BTreeMap<String, u64>> {
@@ -26,7 +39,8 @@ impl OutputDirectory {
                     let entry = entry?;
                     let name = entry.file_name().to_string_lossy().into_owned();
                     if !name.starts_with('.') && name != "lost+found" {
-                        sizes.insert(name, entry.metadata()?.len());
+                        // A write that a failed namespace has left can still fail, and remove its file.
+                        sizes.extend(ignore_missing_file(entry.metadata())?.map(|file| (name, file.len())));
                     }
                 }
             }
@@ -83,8 +97,8 @@ impl OutputDirectory {
         run_blocking(move || {
             let write = || {
                 let mut file = File::create_new(&path)?;
-                file.write_all(&content)?;
-                file.sync_all()
+                let result = file.write_all(&content).and_then(|()| file.sync_all());
+                result.inspect_err(|_| _ = std::fs::remove_file(&path))
             };
             write().with_context(|| format!("cannot write {}", path.display()))
         })
@@ -95,7 +109,7 @@ impl OutputDirectory {
         match self {
             Self::Local(directory) => {
                 for name in names {
-                    std::fs::remove_file(directory.join(&name))
+                    ignore_missing_file(std::fs::remove_file(directory.join(&name)))
                         .with_context(|| format!("cannot delete {name}"))?;
                 }
                 Ok(File::open(directory)?.sync_all()?)
@@ -112,10 +126,8 @@ impl OutputDirectory {
         name: &str,
     ) -> anyhow::Result<Option<(Bytes, Option<ObjectVersion>)>> {
         match self {
-            Self::Local(directory) => match std::fs::read(directory.join(name)) {
-                Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-                content => Ok(Some((content?.into(), None))),
-            },
+            Self::Local(directory) => Ok(ignore_missing_file(std::fs::read(directory.join(name)))?
+                .map(|content| (content.into(), None))),
             Self::Remote { bucket, prefix, .. } => {
                 let object = bucket.store.get(&format!("{prefix}{name}"), Priority::Head).await?;
                 Ok(object.map(|(content, version)| (content, Some(version))))

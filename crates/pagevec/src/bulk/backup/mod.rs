@@ -4,14 +4,17 @@
 //! those, so no version depends on an earlier backup, and the cluster retains nothing between two backups.
 
 mod catalog;
+mod cleanup;
 mod destination;
 mod files;
+mod index;
 mod namespace_backup;
 mod packs;
 mod restore;
 pub(super) mod routes;
 
 use std::num::NonZeroUsize;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
 
@@ -34,6 +37,15 @@ struct SharedArguments {
     concurrency: NonZeroUsize,
     #[command(flatten, next_help_heading = "Backup in a bucket")]
     connection: ConnectionArguments,
+}
+
+fn get_unix_time_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// Rounds down to seconds.
+fn format_time(time_ms: u64) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms)).to_string()
 }
 
 /// Prints the error of each namespace in `failures`, and fails with `consequence` if there is one.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use futures::StreamExt;
 use pagevec_index::{RowBatch, RowDigest};
 use pagevec_storage::{seal, unseal};
@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bulk::export::OutputDirectory;
 use crate::bulk::run_blocking;
+use crate::output::eprint_line;
 
 /// A pack is stored once its rows reach this size. A purge rewrites whole packs.
 const MIN_PACK_BYTES: usize = 16 << 20;
@@ -48,6 +49,10 @@ pub fn format_namespace_tag(namespace: &str) -> String {
 pub fn compute_content_hashes(rows: &RowBatch) -> Vec<u128> {
     let hash_row = |index| RowDigest::new(&rows.ids[index], rows.get_vector(index), &rows.attributes[index]);
     (0..rows.len()).map(|index| hash_row(index).content_hash).collect()
+}
+
+pub fn warn_of_unreadable_pack(error: &anyhow::Error) {
+    eprint_line!("warning: storing the rows of a pack again: {error:#}");
 }
 
 impl Pack {
@@ -93,7 +98,7 @@ pub struct RowLocator {
 }
 
 impl RowLocator {
-    /// Reads the digests of `packs`.
+    /// Reads the digests of `packs`. The rows of an unreadable file count as missing.
     pub async fn read_locations(
         directory: &OutputDirectory,
         packs: &BTreeMap<String, StoredPack>,
@@ -104,7 +109,7 @@ impl RowLocator {
             .map(|(name, stored)| PackDigests::read_digests(directory, name, stored.digest_bytes));
         let mut reads = reads.buffered(PARALLEL_DIGEST_READ_COUNT).zip(futures::stream::iter(0..));
         while let Some((digests, pack_index)) = reads.next().await {
-            let digests = digests.context("if a file is damaged, delete it, and repeat the backup")?;
+            let Ok(digests) = digests.inspect_err(warn_of_unreadable_pack) else { continue };
             locations.extend(digests.content_hashes.iter().zip(0..).map(|(hash, position)| RowLocation {
                 content_hash: hash.to_le_bytes(),
                 pack_index,
@@ -221,12 +226,16 @@ impl PackWriter {
         Ok(())
     }
 
-    /// Stores the remaining rows, and returns all new packs.
-    pub async fn finish_packs(mut self) -> anyhow::Result<BTreeMap<String, StoredPack>> {
+    /// Stores the remaining rows, and waits for every write, also after a failure. Returns the stored packs and the first
+    /// error.
+    pub async fn finish_packs(mut self) -> (BTreeMap<String, StoredPack>, anyhow::Result<()>) {
         if let Some(pack) = self.open_pack.take() {
             self.writes.spawn(pack.store_files(self.directory.clone()));
         }
-        self.wait_for_writes(0).await?;
-        Ok(self.stored_packs)
+        let mut result = Ok(());
+        while !self.writes.is_empty() {
+            result = result.and(self.wait_for_writes(0).await);
+        }
+        (self.stored_packs, result)
     }
 }

@@ -1,22 +1,23 @@
 //! `pagevec restore`: one import for each distinct version of a namespace, while clients cannot read it.
 
 use std::path::Path;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::Instant;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use futures::StreamExt;
 use pagevec_node::{BackupSnapshot, BackupStatus, RestoreChange, RestoreProgress};
 use pagevec_storage::seal;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::catalog::{Catalog, NamespaceRecord, VersionRecord};
-use super::{PARALLEL_NAMESPACE_COUNT, SharedArguments, report_failures};
+use super::catalog::Catalog;
+use super::index::{BackupIndex, FailureRecord, HistoryRelation, NamespaceRecord, VersionRecord};
+use super::{PARALLEL_NAMESPACE_COUNT, SharedArguments, format_time, report_failures};
 use crate::bulk::bucket::split_bucket_url;
 use crate::bulk::export::OutputDirectory;
 use crate::bulk::import::{ImportJob, Part};
 use crate::bulk::node_pool::{NodePool, format_namespace_path};
 use crate::bulk::protocol::{ImportState, MAX_PART_BYTES};
-use crate::output::print_line;
+use crate::output::{eprint_line, print_line};
 
 #[derive(Debug, clap::Args)]
 pub struct RestoreArguments {
@@ -43,33 +44,51 @@ pub async fn run_restore(arguments: RestoreArguments) -> anyhow::Result<()> {
     let describe_failure = || format!("cannot read the backup in {source}");
     let directory = &OutputDirectory::open(&source, &shared.connection).with_context(describe_failure)?;
     let catalog = Catalog::read_catalog(directory).await.with_context(describe_failure)?;
-    let backup = catalog.and_then(|(catalog, _)| catalog.last_backup);
-    let backup = backup.with_context(|| format!("{source} has no complete backup"))?;
-    let mut index = backup.read_index(directory).await.with_context(describe_failure)?;
+    let backup = catalog.and_then(|(catalog, _)| Some((catalog.last_backup?, catalog)));
+    let (backup, catalog) = backup.with_context(|| format!("{source} has no complete backup"))?;
+    let BackupIndex { namespaces: mut index, failures: mut backup_failures } =
+        catalog.read_index(directory).await.with_context(describe_failure)?;
     for name in &namespaces {
-        ensure!(index.contains_key(name), "the backup in {source} has no namespace {name:?}");
+        let is_known = index.contains_key(name) || backup_failures.contains_key(name);
+        ensure!(is_known, "the backup in {source} has no namespace {name:?}");
     }
-    index.retain(|name, _| namespaces.is_empty() || namespaces.contains(name));
-    let pool = &NodePool::connect_to_cluster(&shared.pool).await?;
-    let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(backup.time_ms));
-    print_line!("restoring the backup of {time}");
+    let is_selected = |name: &String| namespaces.is_empty() || namespaces.contains(name);
+    index.retain(|name, _| is_selected(name));
+    backup_failures.retain(|name, _| is_selected(name));
+    let pool = &NodePool::connect_to_active_fleet(&shared.pool).await?;
+    let describe_time = |export_time_ms: Option<u64>| match export_time_ms {
+        Some(time_ms) => format_time(time_ms),
+        None => format!("an unknown time before {}", format_time(backup.time_ms)),
+    };
+    if let Some(oldest_time_ms) = index.values().map(|record| record.export_time_ms).min() {
+        print_line!("restoring the backup, whose oldest namespace is of {}", describe_time(oldest_time_ms));
+    }
+    let mut failures = Vec::new();
+    for (name, FailureRecord { time_ms, message, .. }) in backup_failures {
+        let description = format!("its last backup has failed at {}: {message}", format_time(time_ms));
+        match index.contains_key(&name) {
+            true => eprint_line!("warning: {name}: this is an earlier backup, because {description}"),
+            false => failures.push((name, anyhow!("the backup has nothing of it, because {description}"))),
+        }
+    }
     let concurrency = shared.concurrency.get();
     let outcomes = futures::stream::iter(&index).map(async |(name, record)| {
         let restore =
             NamespaceRestore { pool, directory, path: format_namespace_path(name), record, concurrency };
         match restore.restore_namespace(undo_deletion).await {
             Ok(description) => {
-                print_line!("{name}: {description}");
+                print_line!(
+                    "{name}: {description}; its backup is of {}",
+                    describe_time(record.export_time_ms)
+                );
                 None
             }
             Err(error) => Some((name.clone(), error)),
         }
     });
-    let failures: Vec<_> = outcomes.buffer_unordered(PARALLEL_NAMESPACE_COUNT).collect().await;
-    report_failures(
-        &Vec::from_iter(failures.into_iter().flatten()),
-        "remove the cause, and repeat the command",
-    )?;
+    let outcomes: Vec<_> = outcomes.buffer_unordered(PARALLEL_NAMESPACE_COUNT).collect().await;
+    failures.extend(outcomes.into_iter().flatten());
+    report_failures(&failures, "remove the cause, and repeat the command")?;
     print_line!(
         "finished the restore of {} namespaces in {:.1} s",
         index.len(),
@@ -81,12 +100,16 @@ pub async fn run_restore(arguments: RestoreArguments) -> anyhow::Result<()> {
 /// One import, and the snapshots that have its content.
 struct Step<'a> {
     version: &'a VersionRecord,
-    snapshots: Vec<&'a BackupSnapshot>,
+    /// With their `erased_version`.
+    snapshots: Vec<(&'a BackupSnapshot, Option<u64>)>,
 }
 
 /// The last step has the current version.
 fn plan_steps(record: &NamespaceRecord) -> Vec<Step<'_>> {
-    let snapshots = record.snapshots.iter().map(|(snapshot, version)| (Some(snapshot), version));
+    let snapshots = record
+        .snapshots
+        .iter()
+        .map(|(snapshot, version)| (Some((snapshot, version.metadata.erased_version)), version));
     let mut steps = Vec::<Step>::new();
     for (snapshot, version) in snapshots.chain([(None, &record.current)]) {
         let has_same_content = |step: &&mut Step| {
@@ -122,15 +145,34 @@ impl NamespaceRestore<'_> {
 
     /// Returns a description of the outcome.
     async fn restore_namespace(&self, undoes_deletion: bool) -> anyhow::Result<String> {
-        let &NamespaceRecord { origin_time_ms, version: backup_version, .. } = self.record;
+        let (origin_time_ms, backup_version) = (self.record.history.origin_time_ms, self.record.version);
         let status: BackupStatus = self.pool.get_json(&format!("{}/backup", self.path)).await?;
-        if status.restore.is_none() && self.record.is_ancestor_of(&status) {
-            if status.is_readable {
+        match status.restore.is_none().then(|| self.record.compare_history(&status)) {
+            Some(HistoryRelation::Successor) => {
+                let copies = status
+                    .history
+                    .lost_snapshots
+                    .iter()
+                    .filter_map(|lost| self.record.find_lost_snapshot(lost));
+                let names = Vec::from_iter(copies.map(|(snapshot, _)| &snapshot.name));
+                ensure!(
+                    names.is_empty(),
+                    "the cluster has lost the snapshots {names:?}, and a restore cannot add them to an existing \
+                     namespace: restore it into another cluster, or back it up, delete it and pass --undo-deletion"
+                );
                 return Ok(format!("the cluster has a successor of its {}", self.record.describe_content()));
             }
-            if !undoes_deletion {
-                return Ok("skipped, because it was deleted after the backup; see --undo-deletion".to_owned());
+            Some(HistoryRelation::Deleted) if !undoes_deletion => {
+                return Ok(
+                    "skipped, because it was deleted after the backup (see --undo-deletion)".to_owned()
+                );
             }
+            Some(HistoryRelation::Recreated) => bail!(
+                "it was deleted after the backup and created again, so its restore would overwrite an existing \
+                 namespace: delete that and pass --undo-deletion, before the next backup replaces the {}",
+                self.record.describe_content()
+            ),
+            _ => {}
         }
         let backup_checksum = xxh3_64(&seal("", self.record));
         let begin = RestoreChange::Begin { backup_checksum, backup_version, origin_time_ms, undoes_deletion };
@@ -141,16 +183,19 @@ impl NamespaceRestore<'_> {
         let first_index = progress.step.map_or(0, |step| step.index);
         for (step, step_index) in steps.iter().zip(0..).skip(first_index as usize) {
             self.import_version(step.version, restore_id, step_index).await?;
-            for &snapshot in &step.snapshots {
+            for &(snapshot, erased_version) in &step.snapshots {
                 let snapshot = snapshot.clone();
-                self.advance_restore(RestoreChange::AddSnapshot { restore_id, step_index, snapshot }).await?;
+                let change = RestoreChange::AddSnapshot { restore_id, step_index, snapshot, erased_version };
+                self.advance_restore(change).await?;
             }
         }
         let step_index = steps.len() as u32 - 1;
         let created_at_ms = self.record.current.metadata.created_at_ms;
-        let skipped_versions = self.record.skipped_versions.clone();
-        let finish =
-            RestoreChange::Finish { restore_id, step_index, origin_time_ms, created_at_ms, skipped_versions };
+        let mut history = self.record.history.clone();
+        // The restored rows include those that an unpublished import has overwritten.
+        let erased_version = self.record.current.metadata.erased_version;
+        history.purge_version = history.purge_version.min(erased_version.unwrap_or(u64::MAX));
+        let finish = RestoreChange::Finish { restore_id, step_index, created_at_ms, history };
         let version = self.send_change(finish).await?.version;
         Ok(format!("restored {} as version {version}", self.record.describe_content()))
     }

@@ -1,12 +1,14 @@
 //! The routes that `pagevec backup` and `pagevec restore` need besides those of exports and imports.
 
 use axum::Json;
-use axum::extract::{Request, State};
+use axum::extract::{FromRequestParts, Path, Request, State};
+use axum::http::request::Parts;
 use axum::response::Response;
-use pagevec_node::{BackupStatus, VersionMetadata};
+use pagevec_node::{BackupMark, BackupStatus, Scope, VersionMetadata};
+use serde::{Deserialize, Serialize};
 
 use crate::bulk::routes::{JobPath, parse_job_path};
-use crate::http::{ApiError, ApiState, AuditDetails, Authorized, Route};
+use crate::http::{Action, ApiError, ApiState, AuditDetails, Authenticated, Authorized, Route};
 use crate::wire::parse_json;
 
 #[rustfmt::skip]
@@ -14,9 +16,29 @@ pub fn list_routes() -> Vec<Route> {
     use crate::http::Action::Admin;
     vec![
         Route::get("/v1/namespaces/{namespace}/backup", &[Admin], get_backup_status),
+        Route::post("/v1/namespaces/{namespace}/backup", &[Admin], record_backup).audit_change("record_backup"),
         Route::get("/v1/namespaces/{namespace}/exports/{job_id}/backup", &[Admin], get_version_metadata),
         Route::post("/v1/namespaces/{namespace}/restore", &[Admin], change_restore).audit_change("restore_backup"),
     ]
+}
+
+/// Proves that the client may change the import of the path. That of a restore needs an admin key, because its rows
+/// become those of a snapshot. It must precede [`Authorized`] among the parameters of a handler.
+pub struct ImportAccess;
+
+impl FromRequestParts<ApiState> for ImportAccess {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
+        let Authenticated(principal) = Authenticated::from_request_parts(parts, state).await?;
+        if principal.require_any_action(&[Action::Admin]).is_err() {
+            let job_id = parse_job_path(Path::from_request_parts(parts, state).await)?.job_id;
+            let scope: &Scope =
+                parts.extensions.get().ok_or_else(|| ApiError::internal("the route has no scope"))?;
+            state.node.get_retention_service().check_client_job(scope.get_namespace(), job_id).await?;
+        }
+        Ok(Self)
+    }
 }
 
 async fn get_backup_status(
@@ -24,6 +46,23 @@ async fn get_backup_status(
     Authorized(scope): Authorized,
 ) -> Result<Json<BackupStatus>, ApiError> {
     Ok(Json(state.node.get_retention_service().get_backup_status(scope.get_namespace()).await?))
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RecordBackupRequest {
+    pub mark: BackupMark,
+}
+
+async fn record_backup(
+    State(state): State<ApiState>,
+    Authorized(scope): Authorized,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let (RecordBackupRequest { mark }, _reservation) =
+        state.read_body(request).await?.parse(parse_json).await?;
+    let status = state.node.get_retention_service().record_backup(scope.get_namespace(), mark).await?;
+    Ok(AuditDetails::from_version(status.version).attach_to(Json(status)))
 }
 
 async fn get_version_metadata(

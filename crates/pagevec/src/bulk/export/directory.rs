@@ -58,10 +58,10 @@ impl OutputDirectory {
         let path = directory.join("lock");
         // Two commands that start together can find each other.
         for _ in 0..LOCK_ATTEMPT_COUNT {
-            let mut file = create_hidden_file(&path, directory)?;
+            let file = create_hidden_file(&path, directory)?;
             if !has_other_export(file.path(), &path, directory) {
-                // The next command removes the file of a killed one only if it is not empty.
-                file.write_all(b"\n")?;
+                // The next command removes the file of a killed one only if it is not empty. A hole fits on a full disk.
+                file.as_file().set_len(1)?;
                 return Ok(Some(file));
             }
             drop(file);

@@ -1,11 +1,20 @@
 //! `pagevec backup` and `pagevec restore`.
 
+mod erasure;
+mod failures;
+mod fault_points;
+mod histories;
+mod model;
+mod support;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use pagevec_storage::Priority;
 use rustix::process::Signal;
+use tempfile::TempDir;
 
+use self::support::*;
 use super::*;
 use crate::head_recovery::{create_recovery_command, open_bucket};
 use crate::support::send_signal;
@@ -259,7 +268,7 @@ async fn an_interrupted_backup_to_a_bucket_leaves_the_previous_one_and_its_rows_
     expect_success(&mut create_command(&source, "backup")).await;
     assert!(get_written_bytes() - initial_bytes < interrupted_bytes * 11 / 10);
     assert_eq!(source.get_metadata("docs").await["open_export_ids"], json!([]));
-    assert_eq!(list_files().await.len(), 6);
+    assert_eq!(list_files().await.len(), 7);
 }
 
 #[tokio::test]
@@ -368,7 +377,6 @@ async fn a_recovery_of_a_version_before_a_backup_does_not_replace_that_backup() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "the replica has replaced the newer backup")]
 async fn a_complete_replica_of_a_version_before_a_backup_does_not_replace_that_backup() {
     let source = Deployment::start_query_node(start_store()).await;
     let directory = tempfile::tempdir().unwrap();

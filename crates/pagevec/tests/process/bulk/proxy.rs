@@ -13,7 +13,7 @@ pub struct ProxyRequest {
     pub method: Method,
     pub path: String,
     idempotency_key: Option<HeaderValue>,
-    body: Bytes,
+    pub body: Bytes,
     upstream: Api,
 }
 

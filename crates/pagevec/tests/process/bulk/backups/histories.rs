@@ -1,0 +1,165 @@
+//! Which histories a restore skips, and which ones a backup replaces.
+
+use super::*;
+use crate::access::{ADMIN_KEY, KeyedNode, create_entry};
+use crate::bulk::proxy::start_proxy;
+
+const UNDO_FLAGS: [&str; 3] = ["--namespace", "docs", "--undo-deletion"];
+
+#[tokio::test]
+async fn a_restore_fails_for_a_namespace_that_was_created_again_but_not_after_the_restore_of_a_snapshot() {
+    let (source, directory) = (Deployment::start_empty().await, create_directory());
+    source.write_rows("docs", json!({"upsert_rows": create_rows(0..10)})).await;
+    source.create_snapshot("hold").await;
+    source.write_rows("docs", json!({"deletes": [1]})).await;
+    expect_success(&mut source.create_command("backup", &directory)).await;
+    let expected = source.read_content().await;
+    source.release_snapshot("hold").await;
+    source.delete_namespace("docs").await;
+    source.write_rows("docs", json!({"upsert_rows": create_rows(10..11)})).await;
+    for flags in [&[][..], &UNDO_FLAGS] {
+        let message = expect_failure(source.create_command("restore", &directory).args(flags)).await;
+        assert!(message.contains("docs: it was deleted after the backup and created again"), "{message}");
+    }
+    source.delete_namespace("docs").await;
+    expect_success(source.create_command("restore", &directory).args(UNDO_FLAGS)).await;
+    assert!(source.read_content().await == expected);
+
+    source.send_keyed_request(Method::POST, "/v1/namespaces/docs/snapshots/hold/restore").await;
+    assert_eq!(source.get_metadata("docs").await["created_at"], expected["docs"][0][2]);
+    expect_success(&mut source.create_command("restore", &directory)).await;
+}
+
+#[tokio::test]
+async fn a_restore_that_a_deletion_has_abandoned_fails() {
+    let (source, directory) = (Deployment::start_empty().await, create_directory());
+    source.write_rows("docs", json!({"upsert_rows": create_rows(0..10)})).await;
+    expect_success(&mut source.create_command("backup", &directory)).await;
+    source.delete_namespace("docs").await;
+    let api = source.node.api.clone();
+    let proxy = start_proxy(&source.node.api, move |request| {
+        let deletion = api.create_request(Method::DELETE, "/v2/namespaces/docs");
+        async move {
+            if request.body.starts_with(br#"{"finish""#) {
+                Reply::receive(deletion.header("idempotency-key", "abandon")).await.expect_success();
+            }
+            request.forward().await
+        }
+    })
+    .await;
+    let message = expect_failure(create_direct_command(&proxy, "restore", &directory).args(UNDO_FLAGS)).await;
+    assert!(message.contains("has ended or was replaced"), "{message}");
+}
+
+#[tokio::test]
+async fn a_backup_during_a_first_import_is_continued_after_its_cancellation() {
+    let (source, directory) = (Deployment::start_query_node(start_store()).await, create_directory());
+    let import_path = source.commit_import("docs", create_rows(0..10)).await;
+    source.write_rows("docs", json!({"deletes": [7]})).await;
+    assert!(run_backup(&source, &directory).await.contains("docs: 0 rows"));
+    source.send_request(Method::DELETE, &import_path, Json::Null).await;
+    source.write_rows("docs", json!({"upsert_rows": create_rows(0..5)})).await;
+    assert!(run_backup(&source, &directory).await.contains("docs: 5 rows"));
+}
+
+#[tokio::test]
+async fn a_copy_of_a_destination_is_continued_and_does_not_vouch_for_the_original() {
+    let (source, directory) = (Deployment::start_query_node(start_store()).await, create_directory());
+    source.write_rows("docs", json!({"upsert_rows": create_rows(0..2)})).await;
+    run_backup(&source, &directory).await;
+    let (replica_store, copy) = (start_store(), copy_directory(&directory));
+    write_objects(&replica_store, read_objects(&source.store).await).await;
+    source.write_rows("docs", json!({"deletes": [0]})).await;
+    run_backup(&source, &directory).await;
+    expect_success(&mut source.create_command("restore", &copy)).await;
+
+    let replica = Deployment::start_query_node(replica_store).await;
+    for _ in 0..3 {
+        run_backup(&replica, &copy).await;
+    }
+    expect_diverged_history(&replica, directory.path()).await;
+}
+
+#[tokio::test]
+async fn a_snapshot_that_a_recovery_has_lost_stays_in_the_backup_until_it_is_released() {
+    let (source, directory) = (Deployment::start_query_node(start_store()).await, create_directory());
+    source.write_rows("docs", json!({"upsert_rows": create_secret_rows(0..10)})).await;
+    let objects = read_objects(&source.store).await;
+    let version = source.create_snapshot("hold").await;
+    let is_pinned_head = |key: &String| key.contains("/n-docs/") && !objects.contains_key(key);
+    let lost_keys = Vec::from_iter(read_objects(&source.store).await.into_keys().filter(is_pinned_head));
+    source.write_rows("docs", json!({"deletes": [0]})).await;
+    source.send_request(Method::POST, "/v1/namespaces/docs/purge", json!({})).await;
+    run_backup(&source, &directory).await;
+    let expected = source.read_content().await;
+    let (mut objects, store) = (read_objects(&source.store).await, start_store());
+    objects.retain(|key, _| !lost_keys.contains(key));
+    write_objects(&store, objects).await;
+    expect_success(create_recovery_command(&store, "docs").arg("--accept-data-loss")).await;
+
+    let replica = Deployment::start_query_node(store).await;
+    let message = expect_failure(&mut replica.create_command("restore", &directory)).await;
+    assert!(message.contains(r#"the cluster has lost the snapshots ["hold"]"#), "{message}");
+    let api = &replica.node.api;
+    let creation =
+        api.create_request(Method::POST, "/v1/namespaces/docs/snapshots").body(r#"{"name": "hold"}"#);
+    Reply::receive(creation).await.expect_error(409, "conflict", "has lost the snapshot");
+    let deletion = api.create_request(Method::DELETE, "/v2/namespaces/docs");
+    Reply::receive(deletion).await.expect_error(409, "conflict", "hold");
+    for _ in 0..2 {
+        let warnings = expect_success(&mut replica.create_command("backup", &directory)).await;
+        assert!(warnings.contains("the backup keeps it until it is released"), "{warnings}");
+    }
+    assert!(restore_content(&directory).await == expected);
+
+    let path = format!("/v1/namespaces/docs/snapshots/hold?version={version}");
+    replica.send_request(Method::DELETE, &path, Json::Null).await;
+    run_backup(&replica, &directory).await;
+    assert!(!has_secret(directory.path()));
+}
+
+#[tokio::test]
+async fn only_an_admin_key_changes_the_import_of_a_restore() {
+    let (source, directory) = (Deployment::start_query_node(start_store()).await, create_directory());
+    source.write_rows("docs", json!({"upsert_rows": create_rows(0..10)})).await;
+    run_backup(&source, &directory).await;
+    let target = KeyedNode::start(json!([create_entry("loader", json!({"actions": ["import"]}))]), &[]).await;
+    let loader = target.create_client("loader");
+    let (sender, mut statuses) = tokio::sync::mpsc::unbounded_channel();
+    let proxy = start_proxy(&target.admin, move |request| {
+        let (loader, sender) = (loader.clone(), sender.clone());
+        async move {
+            if let Some(import_path) = request.path.strip_suffix("/parts/0") {
+                for (method, suffix, body) in [
+                    (Method::PUT, "/parts/0", json!({"upsert_rows": create_rows(20..21)}).to_string()),
+                    (Method::POST, "/schema", json!({"schema": {"other": "string"}}).to_string()),
+                    (Method::POST, "/commit", json!({"part_count": 0}).to_string()),
+                    (Method::POST, "/abort", json!({}).to_string()),
+                    (Method::DELETE, "", String::new()),
+                ] {
+                    let request = loader.create_request(method, &format!("{import_path}{suffix}")).body(body);
+                    sender.send(Reply::receive(request).await.status).unwrap();
+                }
+            }
+            request.forward().await
+        }
+    })
+    .await;
+    expect_success(create_direct_command(&proxy, "restore", &directory).args(["--api-key", ADMIN_KEY])).await;
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| statuses.try_recv().ok())), [409; 5]);
+    assert!(list_rows(&target.admin, "docs").await == list_rows(&source.node.api, "docs").await);
+}
+
+#[tokio::test]
+async fn a_backup_of_format_1_is_continued() {
+    let target = Deployment::start_empty().await;
+    let directory = copy_directory(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/process/bulk/backup_1"));
+    let packs = list_packs(&directory);
+    expect_failure(&mut target.create_command("backup", &directory)).await;
+    let output = expect_output(&mut target.create_command("restore", &directory)).await;
+    assert!(output.contains("is of an unknown time before"), "{output}");
+    target.node.api.upsert_row("docs", 3).await.expect_success();
+    run_backup(&target, &directory).await;
+    assert!(list_packs(&directory).is_superset(&packs));
+    assert!(restore_content(&directory).await == target.read_content().await);
+}
