@@ -31,5 +31,5 @@ because the stock SDKs send neither a version nor a key. `serve --require-idempo
 ## A stale replica and its backup
 
 A complete replica that replaces its source is a bucket that has been rolled back as a whole, so nothing in it shows the later versions. The backup has them, and refuses the replica while that has a lower
-version. After enough writes, the replica has reused those numbers, and counts as a successor. `recover-head` records the skipped versions, which keeps the refusal. An untried alternative stores the id of each backup
-in the head. That makes every backup a write, with one entry for each destination.
+version. After enough writes, the replica has reused those numbers, and counts as a successor. `recover-head` records the skipped versions, which keeps the refusal. This is no assumption any more:
+each backup stores [a mark](backup-histories.md) in the head.

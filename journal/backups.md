@@ -34,7 +34,7 @@ Measured once, on 500,000 real rows of 768 dimensions (1.5 GB), with one node, t
 
 A namespace that the cluster lacks was either deleted or lost, and a scheduled backup of the replacement cluster would drop it. Versions cannot tell: a namespace that a client
 has created anew soon passes a small one. The id of a bucket changes with its endpoint and its secret. So a head keeps the time of its first creation through deletions and
-restores, and a backup accepts only a head with the same one. A restore uses the same test to skip a namespace that was deleted since.
+restores, and a backup accepts only a head with the same one. A restore uses the same test to skip a namespace that was deleted since. [Marks](backup-histories.md) have since replaced that time, except for backups of format 1.
 
 ## Restoring
 

@@ -11,6 +11,8 @@
 
 **Cost.** A destination that was written after the restored one is refused even if its rows are equal.
 
-**Still open.** A complete but older replica that is used without `recover-head` skips nothing, and reuses the versions.
+**A complete replica.** One that is older and used without `recover-head` skips nothing, and reuses the versions. A model tester lost 10 of 10 rows that way, with exit code 0 from both commands.
+Each backup now stores [a mark](../backup-histories.md) in the head, which costs one commit per namespace.
 
-**Tests.** `a_cluster_that_is_restored_from_an_older_backup_does_not_replace_a_newer_one`, `a_recovery_of_a_version_before_a_backup_does_not_replace_that_backup`.
+**Tests.** `a_cluster_that_is_restored_from_an_older_backup_does_not_replace_a_newer_one`, `a_recovery_of_a_version_before_a_backup_does_not_replace_that_backup`,
+`a_complete_replica_of_a_version_before_a_backup_does_not_replace_that_backup`, `a_copy_of_a_destination_is_continued_and_does_not_vouch_for_the_original`.
