@@ -868,7 +868,7 @@ components:
                 enum: [
                   invalid_input, malformed_json, wrong_json_type, unsupported, unauthorized, forbidden,
                   namespace_not_found, job_not_found, snapshot_not_found, conflict, route_not_found, method_not_allowed, request_timeout,
-                  repeated_import, part_mismatch, body_too_large, overloaded, write_backlog, store_throttled, store_unavailable, node_unreachable,
+                  repeated_import, write_discarded, part_mismatch, body_too_large, overloaded, write_backlog, store_throttled, store_unavailable, node_unreachable,
                   deadline_exceeded, version_retired, head_lost, unsupported_format, standby, not_ready, audit_unavailable,
                   outcome_unknown, corrupt_data, internal,
                 ]

@@ -137,20 +137,47 @@ impl RetentionService {
             _ => {}
         }
         self.commit_client.commit_control(&self.namespaces.open(name)?, change.into()).await?;
+        let mut last_error = RecoveryError::Conflict;
         for _ in 0..MAX_RECOVERY_COUNT {
             let status = self.get_backup_status(name).await?;
             if status.restore.is_none_or(|progress| progress.has_skipped_versions(status.version)) {
                 return Ok(status);
             }
             // A commit raises the version by one, and only a recovery by more.
-            match recover_head(&self.store, name, false).await {
-                Ok(_) => {}
+            match recover_head(&self.store, name, affects_only_deleted_rows(&last_error)).await {
+                Ok(recovery) => {
+                    for pin in recovery.released_pins {
+                        tracing::warn!(
+                            namespace = name,
+                            snapshot = pin.name,
+                            "the restore has released an incomplete snapshot"
+                        );
+                    }
+                }
                 Err(RecoveryError::Store(error)) => return Err(error.into()),
-                Err(_) => tokio::time::sleep(RECOVERY_RETRY_DELAY).await,
+                // A commit in progress can cause any of them.
+                Err(error) => {
+                    last_error = error;
+                    tokio::time::sleep(RECOVERY_RETRY_DELAY).await;
+                }
             }
         }
+        if last_error == RecoveryError::Conflict {
+            let message =
+                format!("other commits keep the restore from raising the version of namespace {name:?}");
+            return Err(Error::new(ErrorCode::Overloaded, message));
+        }
         let message =
-            format!("other commits keep the restore from raising the version of namespace {name:?}");
-        Err(Error::new(ErrorCode::Overloaded, message))
+            format!("namespace {name:?} needs `pagevec recover-head` before its restore: {last_error}");
+        Err(Error::new(ErrorCode::Conflict, message))
+    }
+}
+
+/// Returns whether `error` names only missing objects that the deletion of a namespace has left. A restore begins
+/// without rows and permanent snapshots, so it loses nothing with them.
+fn affects_only_deleted_rows(error: &RecoveryError) -> bool {
+    match error {
+        RecoveryError::SeveralLosses(losses) => losses.iter().all(affects_only_deleted_rows),
+        _ => matches!(error, RecoveryError::IncompletePin { .. } | RecoveryError::MissingArchive { .. }),
     }
 }

@@ -2,7 +2,7 @@
 //! See `journal/backups.md`.
 
 use pagevec_catalog::{
-    HISTORY_FEATURE, Job, NamespaceHistory, Pin, Purge, RESTORES_FEATURE, RestoreProgress, RestoreStep,
+    HISTORY_FEATURE, Job, NamespaceHistory, Pin, RESTORES_FEATURE, RestoreProgress, RestoreStep,
 };
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::SchemaUpdate;
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::import_jobs::begin_import;
 use super::import_receipts::BackupReceipts;
-use super::operation::{Control, is_maintenance};
+use super::operation::Control;
 use super::retention::create_snapshot;
 use crate::limits::Limits;
 use crate::state::{Head, ImportState, JobKind, find_snapshot};
@@ -63,10 +63,8 @@ impl RestoreChange {
                 }
                 head.features.reader.insert(RESTORES_FEATURE.to_owned());
                 head.features.writer.insert(HISTORY_FEATURE.to_owned());
-                // The backup has rows that a proof covers. The leader may be about to record one.
-                head.jobs.retain(|job| !is_maintenance(job));
-                let requested_version = head.purge.requested_version.min(backup_version);
-                head.purge = Purge { requested_version, ..Purge::default() };
+                // The rows that were deleted later return. The recovery that follows withdraws the proof.
+                head.purge.requested_version = head.purge.requested_version.min(backup_version);
                 head.restore =
                     Some(RestoreProgress { id: head.version, backup_checksum, backup_version, step: None });
             }
@@ -105,6 +103,7 @@ impl RestoreChange {
             Self::Finish { restore_id, step_index, created_at_ms, ref history } => {
                 check_published_step(name, head, restore_id, step_index)?;
                 head.restore_history(history, find_restore(name, head, restore_id)?.backup_version);
+                head.discard_versions_after(0);
                 head.restore = None;
                 head.finished_restore_id = Some(restore_id);
                 head.created_at_ms = created_at_ms;

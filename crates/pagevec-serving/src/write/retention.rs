@@ -100,6 +100,7 @@ impl RetentionChange {
                     return Err(Error::new(ErrorCode::Conflict, message));
                 }
                 restore_version(name, head, &pin, pinned_head, now_ms)?;
+                head.restore_discarded_versions(&pin, pinned_head);
             }
             Self::Purge => {
                 // An upload that is not committed can hold the rows of a write that was repeated and then deleted.

@@ -1,10 +1,54 @@
 //! Idempotency keys and confirmations of imports whose effect a restore or a cancellation has undone.
 
 use pagevec_node::ErrorCode;
-use pagevec_simulation::{Topology, run_scenario};
+use pagevec_simulation::{Backup, Topology, run_scenario};
 
 use super::import_receipts::{assert_refused, import_rows};
+use super::recovered_replicas::delete_keyed_row;
 use super::*;
+
+#[test]
+fn a_repeated_key_succeeds_only_while_no_snapshot_restore_has_undone_its_write() {
+    run_scenario(Topology::default(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..10).await;
+        simulation.disable_model();
+        let mut versions = Vec::new();
+        for (id, name) in [(0, "first"), (1, "second"), (2, "third")] {
+            versions.push(delete_keyed_row(&simulation, id).await.unwrap());
+            let create = async move |node: Arc<pagevec_node::Node>| {
+                node.get_retention_service().create_snapshot(NAME, name, None).await
+            };
+            simulation.call_node(0, create).await.unwrap();
+        }
+        for (name, kept_count) in [("first", 1), ("third", 3), ("second", 2)] {
+            let restore = async move |node: Arc<pagevec_node::Node>| {
+                node.get_retention_service().restore_snapshot(NAME, name, None).await
+            };
+            simulation.call_node(1, restore).await.unwrap();
+            for (id, &version) in (0..).zip(&versions) {
+                let expected = if id < kept_count { Ok(version) } else { Err(ErrorCode::WriteDiscarded) };
+                assert_eq!(
+                    delete_keyed_row(&simulation, id).await.map_err(|error| error.code),
+                    expected,
+                    "{name}"
+                );
+            }
+        }
+    });
+}
+
+#[test]
+fn a_key_of_a_deleted_namespace_is_refused_after_the_restore_of_a_backup() {
+    run_scenario(Topology::default(), async |simulation| {
+        let rows = simulation.generate_upserts(SHAPE, 0..10).upserts;
+        upsert_rows(&simulation, 0, 20..30).await;
+        delete_keyed_row(&simulation, 0).await.unwrap();
+        simulation.delete_namespace(0, NAME).await.unwrap();
+        let backup = Backup { checksum: 1, version: 1, contents: vec![(SHAPE, rows)] };
+        simulation.restore_backup(NAME, &backup, u32::MAX).await.unwrap();
+        assert_eq!(delete_keyed_row(&simulation, 0).await.unwrap_err().code, ErrorCode::WriteDiscarded);
+    });
+}
 
 #[test]
 fn a_used_confirmation_stays_invalid_after_a_restore() {

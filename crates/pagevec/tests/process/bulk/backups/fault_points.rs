@@ -10,7 +10,7 @@ use super::*;
 use crate::bulk::proxy::start_proxy;
 use crate::gateways::{create_error, start_store_proxy};
 
-const PARALLEL_FAULT_COUNT: usize = 6;
+const PARALLEL_FAULT_COUNT: usize = 8;
 
 /// A backup, and a cluster that has changed since: it has new rows, a new snapshot and a purge, and lacks a namespace.
 struct Scenario {

@@ -52,6 +52,28 @@ async fn a_restore_that_a_deletion_has_abandoned_fails() {
 }
 
 #[tokio::test]
+async fn a_deletion_is_undone_although_its_snapshot_lacks_an_object() {
+    let (source, directory) = (Deployment::start_query_node(start_store()).await, create_directory());
+    source.node.api.upsert_row("docs", 1).await.expect_success();
+    source.delete_namespace("docs").await;
+    source.write_rows("docs", json!({"upsert_rows": create_secret_rows(0..10)})).await;
+    run_backup(&source, &directory).await;
+    let expected = source.read_content().await;
+    let deletion = source.send_request(Method::DELETE, "/v2/namespaces/docs", Json::Null).await;
+    assert!(deletion["snapshot"].is_object());
+    let mut objects = read_objects(&source.store).await;
+    objects.retain(|_, content| memchr::memmem::find(content, SECRET.as_bytes()).is_some());
+    assert!(!objects.is_empty());
+    open_bucket(&source.store).delete(objects.into_keys().collect()).await.unwrap();
+    let _indexer = Node::start(&source.store, &["--role", "indexer"]).await;
+    expect_success(
+        source.create_command("restore", &directory).args(UNDO_FLAGS).args(["--retry-timeout", "30s"]),
+    )
+    .await;
+    assert!(source.read_content().await == expected);
+}
+
+#[tokio::test]
 async fn a_backup_during_a_first_import_is_continued_after_its_cancellation() {
     let (source, directory) = (Deployment::start_query_node(start_store()).await, create_directory());
     let import_path = source.commit_import("docs", create_rows(0..10)).await;
