@@ -40,6 +40,21 @@ pub(super) async fn authorize_commit(
     import.schema.as_ref().map_or(Ok(()), |imported| check_attributes(schema, &imported.attributes, denial))
 }
 
+/// Like [`authorize_declaration`], for the schema that a copy of `source` declares.
+pub async fn authorize_copy(
+    state: &ApiState,
+    scope: &Scope,
+    authorization: &Authorization,
+    source: &Scope,
+) -> Result<(), ApiError> {
+    if authorization.get_current_principal()?.require_any_action(&[Action::Schema]).is_ok() {
+        return Ok(());
+    }
+    let head = state.node.get_retention_service().confirm_head(source.get_namespace()).await?;
+    let Some(schema) = &head.schema else { return Ok(()) };
+    authorize_declaration(state, scope, authorization, &schema.attributes).await
+}
+
 fn check_attributes(
     schema: Option<&Schema>,
     attributes: &BTreeMap<String, AttributeSchema>,

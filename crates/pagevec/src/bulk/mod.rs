@@ -21,6 +21,7 @@ pub use export::{ExportArguments, run_export};
 #[cfg(feature = "test-support")]
 pub use import::read_file_rows;
 pub use import::{ImportArguments, run_import};
+pub use import_authorization::authorize_copy;
 
 /// Returns the routes of imports, exports, backups and restores.
 pub fn list_routes() -> Vec<crate::http::Route> {

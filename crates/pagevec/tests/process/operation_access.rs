@@ -278,3 +278,18 @@ async fn an_import_needs_the_action_schema_to_change_an_option() {
         .await
         .expect_success();
 }
+
+#[tokio::test]
+async fn a_copy_needs_the_action_schema_to_change_an_option() {
+    let node =
+        KeyedNode::start(json!([create_entry("copier", json!({"actions": ["import", "export"]}))]), &[])
+            .await;
+    write_row(&node.admin).await;
+    node.admin.post_body("docs", json!({"deletes": [1]})).await.expect_success();
+    let schema = json!({"matter": {"type": "string", "filterable": false}});
+    let write = json!({"upsert_rows": [{"id": 1, "vector": [1, 2]}], "schema": schema});
+    node.admin.post_body("source", write).await.expect_success();
+    let (copier, body) = (node.create_client("copier"), json!({"copy_from_namespace": "source"}));
+    copier.post_body("docs", &body).await.expect_error(403, "forbidden", "lacks the action schema");
+    copier.post_body("new", &body).await.expect_success();
+}

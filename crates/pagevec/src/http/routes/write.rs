@@ -28,11 +28,12 @@ pub async fn write_rows(
     let encoder = ResponseEncoder::new(request.headers());
     let audit_subject = AuditSubject::from_request(&request);
     let authorization = Authorization::from_request(&request)?;
+    let parser_authorization = authorization.clone();
     let parse_body = move |bytes: &[u8]| {
         let write = parse_write(bytes)?;
         let source =
             write.copy_source.as_ref().map(|source| audit_subject.source.get_or_init(|| source.clone()));
-        let principal = authorization.get_current_principal()?;
+        let principal = parser_authorization.get_current_principal()?;
         write.required_actions.iter().try_for_each(|&action| principal.require_any_action(&[action]))?;
         let source_scope =
             source.map(|source| principal.authorize_scope(source, &[Action::Export])).transpose()?;
@@ -45,6 +46,7 @@ pub async fn write_rows(
     reservation.wait_for_growth(byte_count).await?;
     reservation.resize_to(byte_count)?;
     if let Some(source_scope) = source_scope {
+        crate::bulk::authorize_copy(&state, &scope, &authorization, &source_scope).await?;
         return copy_namespace(&state.node, &scope, &source_scope, identity).await;
     }
     let summary = WriteSummary::new(&write.request, write.returns_affected_ids);
