@@ -2,12 +2,16 @@
 //! see `docs/internals/format.md`.
 
 use std::fmt;
+use std::iter::Sum;
 use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{InvalidInput, RowBatch, RowId, Uuid};
+
+/// The number of zero bits that start a sample.
+const SAMPLE_PREFIX_BITS: u32 = 32;
 
 /// The sum of a one-way hash of each row, so it depends neither on the order of the rows nor on their division into
 /// batches. It is serialized as 32 hexadecimal digits.
@@ -21,7 +25,12 @@ impl ContentDigest {
 
     /// Hashes the ids and the vectors of `rows`. An id counts as its text, so its declared type does not matter.
     pub fn from_rows(rows: &RowBatch) -> Self {
-        Self::sum_hashes(rows, |id| match id {
+        Self::hash_each_row(rows).sum()
+    }
+
+    /// Returns the terms of [`Self::from_rows`].
+    pub fn hash_each_row(rows: &RowBatch) -> impl Iterator<Item = Self> {
+        Self::compute_hashes(rows, |id| match id {
             RowId::Text(text) => text.parse::<Uuid>().map_or_else(|_| text.clone(), String::from),
             _ => id.to_string(),
         })
@@ -29,20 +38,34 @@ impl ContentDigest {
 
     /// Hashes only the vectors of `rows`.
     pub fn from_vectors(rows: &RowBatch) -> Self {
-        Self::sum_hashes(rows, |_| String::new())
+        Self::compute_hashes(rows, |_| String::new()).sum()
     }
 
-    fn sum_hashes(rows: &RowBatch, format_id: impl Fn(&RowId) -> String) -> Self {
-        let mut digest = Self::EMPTY;
+    /// Converts the digest of one row to a *sample*, which shows that two imports overlap without being equal.
+    pub fn to_sample(self) -> Self {
+        Self(self.0 >> SAMPLE_PREFIX_BITS)
+    }
+
+    /// Returns whether this is a result of [`Self::to_sample`].
+    pub fn is_sample(&self) -> bool {
+        self.0.leading_zeros() >= SAMPLE_PREFIX_BITS
+    }
+
+    fn compute_hashes(rows: &RowBatch, format_id: fn(&RowId) -> String) -> impl Iterator<Item = Self> {
         let mut hasher = blake3::Hasher::new();
-        for (index, id) in rows.ids.iter().enumerate() {
+        rows.ids.iter().enumerate().map(move |(index, id)| {
             let vector_hash = xxh3_128(bytemuck::cast_slice(rows.get_vector(index)));
             hasher.reset().update(&vector_hash.to_le_bytes()).update(format_id(id).as_bytes());
             let mut row_hash = [0; 16];
             hasher.finalize_xof().fill(&mut row_hash);
-            digest += Self(u128::from_le_bytes(row_hash));
-        }
-        digest
+            Self(u128::from_le_bytes(row_hash))
+        })
+    }
+}
+
+impl Sum for ContentDigest {
+    fn sum<I: Iterator<Item = Self>>(digests: I) -> Self {
+        Self(digests.fold(0, |sum, digest| sum.wrapping_add(digest.0)))
     }
 }
 

@@ -71,19 +71,26 @@ impl StoredReceipts {
         self.lost_ids.iter().copied().max()
     }
 
-    /// Returns whether `content` has each digest of the import that was committed at `version`, unless that was discarded.
+    /// Returns whether `content` has each file of the import that was committed at `version`, unless that was discarded.
     fn is_whole_repetition(&self, content: &ImportContent, version: u64) -> bool {
         let receipts = self.settled.iter().chain(&self.pending);
         receipts
-            .filter(|(_, receipt)| receipt.version == version && !receipt.was_discarded)
+            .filter(|(digest, receipt)| {
+                receipt.version == version && !receipt.was_discarded && !digest.is_sample()
+            })
             .all(|(digest, _)| content.digests.as_ref().is_some_and(|digests| digests.contains(digest)))
     }
 
-    fn list_matching_versions(&self, content: &ImportContent) -> BTreeSet<u64> {
+    /// Returns the versions of the receipts that match a digest of `content` for which `is_compared` holds.
+    fn list_matching_versions(
+        &self,
+        content: &ImportContent,
+        is_compared: fn(&ContentDigest) -> bool,
+    ) -> BTreeSet<u64> {
         match &content.digests {
-            Some(digests) => {
-                digests.iter().filter_map(|digest| Some(self.find_receipt(digest)?.version)).collect()
-            }
+            Some(digests) => (digests.iter().filter(|digest| is_compared(digest)))
+                .filter_map(|digest| Some(self.find_receipt(digest)?.version))
+                .collect(),
             None => {
                 self.settled.values().chain(self.pending.values()).map(|receipt| receipt.version).collect()
             }
@@ -143,13 +150,14 @@ impl ReceiptUpdate {
             return Ok(None);
         }
         let stored = StoredReceipts::read_archives(artifacts, base).await?;
-        let matching_versions = stored.list_matching_versions(content);
+        let matching_versions = stored.list_matching_versions(content, |_| true);
+        let repeated_versions = stored.list_matching_versions(content, |digest| !digest.is_sample());
         let lost_archive_id = stored.get_lost_archive_id();
         let wildcard_version = base.import_receipts.wildcard_version.max(lost_archive_id.map(get_epoch));
         let latest_version = matching_versions.last().copied().max(wildcard_version);
         // A later file of that import can have overwritten the rows of a repeated one.
         let omits_files = (base.import_receipts.repeatable_import).is_some_and(|import| {
-            matching_versions.contains(&import.version)
+            repeated_versions.contains(&import.version)
                 && !stored.is_whole_repetition(content, import.version)
         });
         // The cancellation of a confirmed import leaves the writes before it in effect.
@@ -183,17 +191,21 @@ impl ReceiptUpdate {
                 None if is_confirmation_pending => {
                     "a confirmed import of the same content is not published yet".into()
                 }
+                None if repeated_versions.is_empty() => {
+                    "an earlier import had some of the same rows, and the namespace has changed since".into()
+                }
                 None => "an earlier import had the same content, and the namespace has changed since".into(),
             };
             return Err(create_refusal(&artifacts.namespace, &cause, version));
         }
 
         let version = base.version + 1;
-        let repeatable_import = match latest_version {
+        let repeated_version = required_version.or(repeated_versions.last().copied());
+        let repeatable_import = match repeated_version {
             Some(_) if content.fingerprint.is_none() => None,
             _ => Some(RepeatableImport {
                 version,
-                required_fingerprint: latest_version.and(content.fingerprint),
+                required_fingerprint: repeated_version.and(content.fingerprint),
             }),
         };
         let mut archives = base.import_receipts.archives.clone();

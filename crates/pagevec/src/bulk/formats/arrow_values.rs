@@ -150,6 +150,13 @@ impl ValueReader {
             DataType::Date32 => (ScalarType::Datetime, |array, index| {
                 Ok(Value::Datetime(i64::from(get_native::<Date32Type>(array, index)) * MS_PER_DAY))
             }),
+            DataType::Date64 => (ScalarType::Datetime, |array, index| {
+                Ok(Value::Datetime(get_native::<Date64Type>(array, index)))
+            }),
+            // An overflow saturates, which validation then reports as out of range.
+            DataType::Timestamp(TimeUnit::Second, _) => (ScalarType::Datetime, |array, index| {
+                Ok(Value::Datetime(get_native::<TimestampSecondType>(array, index).saturating_mul(1_000)))
+            }),
             DataType::Timestamp(TimeUnit::Millisecond, _) => {
                 (ScalarType::Datetime, read_timestamp::<TimestampMillisecondType, 1>)
             }

@@ -53,45 +53,61 @@ pub fn read_manifest(file: &InputFile) -> anyhow::Result<Option<FileManifest>> {
     Ok(FileManifest::from_metadata(footer.metadata().file_metadata()))
 }
 
-/// Requests INT96 timestamps in milliseconds. The default, nanoseconds, wraps outside the years 1678 to 2261.
+/// Requests the types of [`restore_times`].
 fn read_footer(source: &ReadAheadSource) -> anyhow::Result<ArrowReaderMetadata> {
     let footer = ArrowReaderMetadata::load(source, ArrowReaderOptions::new().with_skip_arrow_metadata(true))
         .context("the file is truncated or is not Parquet")?;
-    let mut leaf_types = footer.parquet_schema().columns().iter().map(|leaf| leaf.physical_type());
+    let mut original_fields = list_original_fields(footer.metadata().file_metadata()).into_iter();
+    let mut leaves = (footer.parquet_schema().columns().iter())
+        .map(|leaf| (leaf.physical_type(), original_fields.next().map(|field| field.data_type().clone())));
     let fields =
-        Vec::from_iter(footer.schema().fields().iter().map(|field| convert_int96(field, &mut leaf_types)));
+        Vec::from_iter(footer.schema().fields().iter().map(|field| restore_times(field, &mut leaves)));
     let options = ArrowReaderOptions::new().with_schema(Arc::new(arrow_schema::Schema::new(fields)));
     Ok(ArrowReaderMetadata::try_new(footer.metadata().clone(), options)?)
 }
 
-/// `leaf_types` continues with the types of the Parquet columns of `field`.
-fn convert_int96(field: &Field, leaf_types: &mut dyn Iterator<Item = PhysicalType>) -> Arc<Field> {
+/// Reads INT96 timestamps in milliseconds, because nanoseconds wrap outside the years 1678 to 2261. Restores the types
+/// that arrow-rs stores as plain integers, such as timestamps in seconds.
+///
+/// `leaves` continues with the physical type and the writer's Arrow type of each Parquet column of `field`.
+fn restore_times(
+    field: &Field,
+    leaves: &mut dyn Iterator<Item = (PhysicalType, Option<DataType>)>,
+) -> Arc<Field> {
     Arc::new(field.clone().with_data_type(match field.data_type() {
         DataType::Struct(fields) => {
-            DataType::Struct(fields.iter().map(|field| convert_int96(field, leaf_types)).collect())
+            DataType::Struct(fields.iter().map(|field| restore_times(field, leaves)).collect())
         }
-        DataType::List(element) => DataType::List(convert_int96(element, leaf_types)),
-        DataType::Map(entries, is_sorted) => DataType::Map(convert_int96(entries, leaf_types), *is_sorted),
-        _ if leaf_types.next() == Some(PhysicalType::INT96) => {
-            DataType::Timestamp(TimeUnit::Millisecond, None)
-        }
-        other => other.clone(),
+        DataType::List(element) => DataType::List(restore_times(element, leaves)),
+        DataType::Map(entries, is_sorted) => DataType::Map(restore_times(entries, leaves), *is_sorted),
+        stored => match leaves.next() {
+            Some((PhysicalType::INT96, _)) => DataType::Timestamp(TimeUnit::Millisecond, None),
+            Some((
+                _,
+                Some(original @ (DataType::Timestamp(..) | DataType::Date64 | DataType::Time32(_))),
+            )) if stored.is_integer() => original,
+            _ => stored.clone(),
+        },
     }))
+}
+
+/// Returns the Arrow field that the writer recorded for each Parquet column.
+fn list_original_fields(metadata: &FileMetaData) -> Vec<Field> {
+    // A tool that rewrites a file can copy Arrow metadata that no longer describes it.
+    let original = parquet_to_arrow_schema(metadata.schema_descr(), metadata.key_value_metadata());
+    original
+        .map_or(Vec::new(), |table| table.fields.iter().flat_map(|field| list_leaf_fields(field)).collect())
 }
 
 fn create_layout(footer: &ArrowReaderMetadata, options: &ReadOptions) -> anyhow::Result<TableLayout> {
     let metadata = footer.metadata().file_metadata();
-    // A tool that rewrites a file can copy Arrow metadata that no longer describes it.
-    let original = parquet_to_arrow_schema(metadata.schema_descr(), metadata.key_value_metadata());
-    let original_fields = original
-        .map_or(Vec::new(), |table| table.fields.iter().flat_map(|field| list_leaf_fields(field)).collect());
     let exported = match find_metadata(metadata, PARQUET_SCHEMA_KEY) {
         Some(json) => serde_json::from_str::<WireSchema>(json)?.parse_record()?,
         None => SchemaUpdate::default(),
     };
     let mut layout = TableLayout::new(
         footer.schema().fields(),
-        original_fields,
+        list_original_fields(metadata),
         SparkMetadata::from_metadata(metadata),
         exported,
         options,

@@ -31,8 +31,8 @@ pub struct Part {
     /// The index of the part's file in the input.
     pub file_index: usize,
     pub path: Arc<str>,
-    /// Includes the rows that a later row of the part has replaced.
-    pub row_digest: ContentDigest,
+    /// One for each row, including those that a later row of the part has replaced.
+    pub row_digests: Vec<ContentDigest>,
     /// Empty unless the ids are row numbers, which change with the order of the files and with `--first-id`.
     pub vector_digest: ContentDigest,
 }
@@ -47,7 +47,7 @@ impl Part {
             input_bytes,
             file_index: 0,
             path: path.into(),
-            row_digest: ContentDigest::EMPTY,
+            row_digests: Vec::new(),
             vector_digest: ContentDigest::EMPTY,
         }
     }
@@ -174,7 +174,7 @@ impl PartBuilder {
         self.column_names.extend(column_names);
         self.types.convert_datetimes(&types, &mut rows.attributes, &locations)?;
         let row_count = rows.len();
-        let row_digest = ContentDigest::from_rows(&rows);
+        let row_digests = ContentDigest::hash_each_row(&rows).collect();
         let vector_digest = if has_ids { ContentDigest::EMPTY } else { ContentDigest::from_vectors(&rows) };
         if types.id_type.or(self.schema.as_ref().map(|schema| schema.id_type)) == Some(IdType::Uuid) {
             parse_uuids(&mut rows.ids);
@@ -208,7 +208,7 @@ impl PartBuilder {
             input_bytes,
             file_index,
             path: path.into(),
-            row_digest,
+            row_digests,
             vector_digest,
         }))
     }

@@ -11,12 +11,18 @@ use crate::bulk::node_pool::NodePool;
 use crate::bulk::protocol::FindReceiptsRequest;
 
 const MAX_LISTED_FILE_COUNT: usize = 20;
+/// The files of an import share this many samples. They miss an overlap of 10% of one file with a probability of 3%.
+const SAMPLE_COUNT: usize = 32;
+const MIN_FILE_SAMPLE_COUNT: usize = 2;
 
+#[derive(Default)]
 struct FileDigests {
     path: Arc<str>,
     rows: ContentDigest,
     /// See [`Part::vector_digest`].
     vectors: ContentDigest,
+    /// Those of the rows with the smallest digests, so that overlapping files choose the same rows.
+    samples: BTreeSet<ContentDigest>,
 }
 
 /// The digests of the files that have rows. They do not depend on the division into parts.
@@ -32,27 +38,30 @@ impl InputDigests {
         if part.rows.is_empty() {
             return;
         }
-        let is_same_file = self.last_file_index.replace(part.file_index) == Some(part.file_index);
-        match self.files.last_mut().filter(|_| is_same_file) {
-            Some(file) => {
-                file.rows += part.row_digest;
-                file.vectors += part.vector_digest;
+        if self.last_file_index.replace(part.file_index) != Some(part.file_index) {
+            self.files.push(FileDigests { path: part.path.clone(), ..FileDigests::default() });
+        }
+        let Some(file) = self.files.last_mut() else { return };
+        file.vectors += part.vector_digest;
+        for &digest in &part.row_digests {
+            file.rows += digest;
+            file.samples.insert(digest.to_sample());
+            if file.samples.len() > SAMPLE_COUNT {
+                file.samples.pop_last();
             }
-            None => self.files.push(FileDigests {
-                path: part.path.clone(),
-                rows: part.row_digest,
-                vectors: part.vector_digest,
-            }),
         }
     }
 
-    /// Returns the digests of each file, and those of all files, which match any division of the same rows.
+    /// Returns the digests of each file, its samples, and the digests of all files, which match any division of the same rows.
     pub fn list_digests(&self) -> BTreeSet<ContentDigest> {
         let mut digests = BTreeSet::new();
         let mut all_rows = ContentDigest::EMPTY;
         let mut all_vectors = ContentDigest::EMPTY;
         for file in &self.files {
             digests.extend([file.rows, file.vectors]);
+            digests.extend(
+                file.samples.iter().take((SAMPLE_COUNT / self.files.len()).max(MIN_FILE_SAMPLE_COUNT)),
+            );
             all_rows += file.rows;
             all_vectors += file.vectors;
         }
@@ -73,8 +82,8 @@ impl InputDigests {
         }
         if new_paths.is_empty() {
             return Ok(
-                "Every file is already imported. If this command repeats an interrupted one, nothing \
-                       remains to be done"
+                "Every file is already imported, possibly with other attributes. If this command repeats an interrupted \
+                 one, nothing remains to be done"
                     .into(),
             );
         }

@@ -87,7 +87,13 @@ impl TypeOptions {
         rows: &[Attributes],
     ) -> SchemaUpdate {
         let DeclaredSchema { typed, untyped, .. } = &self.schema;
+        typed.remove_disabled_options(&mut stored);
+        stored.disabled_options = typed.disabled_options.clone();
+        // Only an export stores a dimension, and options.
+        let mut exported =
+            if stored.dimension.is_some() { stored.attributes.clone() } else { BTreeMap::new() };
         if let Some(schema) = current {
+            exported.retain(|name, _| !schema.attributes.contains_key(name));
             stored.id_type = None;
             stored.attributes.extend(schema.attributes.clone());
         }
@@ -107,6 +113,9 @@ impl TypeOptions {
                 let attribute_type = AttributeType { scalar: ScalarType::Text, is_array: value.is_array() };
                 stored.attributes.insert(name.clone(), AttributeSchema { attribute_type, ..declared });
             }
+        }
+        for (name, exported) in exported {
+            stored.attributes.entry(name).and_modify(|attribute| add_exported_options(attribute, exported));
         }
         stored.metric = self.metric.or(stored.metric);
         stored.dimension = typed.dimension.or(stored.dimension);
@@ -213,6 +222,20 @@ impl TypeOptions {
         }
         Ok(())
     }
+}
+
+/// Makes the declaration `attribute` extend the `exported` one, as it would extend that of a namespace.
+fn add_exported_options(attribute: &mut AttributeSchema, exported: AttributeSchema) {
+    if attribute.attribute_type != exported.attribute_type {
+        return;
+    }
+    attribute.filterable &= exported.filterable;
+    attribute.is_partition_key |= exported.is_partition_key;
+    let text = &mut attribute.text;
+    text.has_default_filterable = false;
+    text.full_text_search = text.full_text_search.or(exported.text.full_text_search);
+    text.glob |= exported.text.glob;
+    text.regex |= exported.text.regex;
 }
 
 fn is_datetime(attribute: &AttributeSchema) -> bool {

@@ -218,3 +218,43 @@ async fn another_delimiter_or_datetime_format_does_not_hide_a_repetition() {
     setup.expect_refusal(&day_first).await;
     setup.expect_refusal(&["d.csv", "--delimiter=¶", "--datetime-format=%d.%m.%Y"]).await;
 }
+
+/// Returns a CSV file with the rows `ids`.
+fn format_rows(ids: std::ops::Range<u64>) -> String {
+    String::from_iter(["id,vector\n".to_owned()].into_iter().chain(ids.map(|id| format!("{id},[{id}]\n"))))
+}
+
+#[tokio::test]
+async fn a_file_that_overlaps_an_earlier_import_needs_a_confirmation_only_after_a_write() {
+    let setup = Setup::start_node().await;
+    for (name, ids) in
+        [("a.csv", 1..500), ("longer.csv", 1..501), ("shifted.csv", 250..750), ("new.csv", 1000..1500)]
+    {
+        setup.write_file(name, &format_rows(ids));
+    }
+    setup.write_file("corrected.csv", &format_rows(1..501).replace("[7]", "[8]"));
+    for name in ["a.csv", "longer.csv", "corrected.csv"] {
+        setup.import_files(&[name]).await;
+    }
+    setup.delete_row(300).await;
+    setup.write_file("longer.csv", &format_rows(1..502));
+    setup.expect_refusal(&["longer.csv"]).await;
+    setup.expect_refusal(&["longer.csv", "--part-size=1000"]).await;
+    let confirmation = setup.expect_refusal(&["shifted.csv"]).await;
+    setup.import_files(&["new.csv"]).await;
+    setup.import_files(&["shifted.csv", &confirmation]).await;
+    // The confirmation covers only the rows of that file.
+    setup.expect_refusal(&["longer.csv"]).await;
+    assert_eq!(count_rows(&setup.node.api).await, 1249);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the deleted row is back")]
+async fn a_file_with_other_vectors_keeps_a_delete() {
+    let setup = Setup::start_node().await;
+    setup.import_files(&["a.csv"]).await;
+    setup.delete_row(1).await;
+    setup.write_file("a.csv", "id,vector\n1,[5]\n2,[6]\n");
+    setup.create_import(&["a.csv"]).output().await.unwrap();
+    assert_eq!(count_rows(&setup.node.api).await, 1, "the deleted row is back");
+}

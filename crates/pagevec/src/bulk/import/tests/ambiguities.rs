@@ -1,5 +1,7 @@
 //! Files that must give the table that their author meant, or an error that names the cause.
 
+use arrow_array::{Array, Date64Array, Float64Array, Time32SecondArray, TimestampSecondArray};
+
 use super::misreads::{assert_refused, assert_rows, create_rows_file, read_with_flags, rename_file};
 use super::*;
 use crate::bulk::import::datetime_format::{DatetimeFormat, parse_formatted_datetime};
@@ -20,6 +22,15 @@ fn create_column_file(cells: &[&str]) -> InputFile {
                 .map(|(index, cell)| format!("{cell};{}\n", if index == 0 { "vector" } else { "[1]" })),
         ),
     )
+}
+
+/// Returns a file of one row with the column `a`.
+fn create_parquet_file(column: impl Array + 'static) -> InputFile {
+    let columns = [("vector", Arc::new(StringArray::from(vec!["[1]"])) as ArrayRef), ("a", Arc::new(column))];
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    InputFile::from_bytes("a.parquet", writer.into_inner().unwrap().into())
 }
 
 async fn read_one_chunk(files: &[InputFile], schema: Json) -> Result<Json, String> {
@@ -236,14 +247,7 @@ fn a_datetime_field_needs_its_full_width_beside_another_number() {
 
 #[tokio::test]
 async fn a_parquet_column_without_values_fixes_no_type() {
-    let columns = [
-        ("vector", Arc::new(StringArray::from(vec!["[1]"])) as ArrayRef),
-        ("a", Arc::new(arrow_array::Float64Array::from(vec![f64::NAN]))),
-    ];
-    let batch = RecordBatch::try_from_iter(columns).unwrap();
-    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
-    writer.write(&batch).unwrap();
-    let empty_file = InputFile::from_bytes("a.parquet", writer.into_inner().unwrap().into());
+    let empty_file = create_parquet_file(Float64Array::from(vec![f64::NAN]));
     let files = [empty_file, create_column_file(&["counsel"])];
     assert_rows(&files, "", json!([{"id": 0}, {"id": 1, "a": "counsel"}])).await;
 }
@@ -340,4 +344,49 @@ async fn a_uuid_in_another_spelling_replaces_the_earlier_row() {
         &format!(r#""id":"{}","a":2"#, id.to_uppercase()),
     ]);
     assert_eq!(read_one_chunk(&files, json!({"id": "uuid"})).await, Ok(json!([{"a": 2}])));
+}
+
+#[tokio::test]
+async fn a_time_that_parquet_stores_as_a_plain_integer_keeps_its_type() {
+    let seconds = TimestampSecondArray::from(vec![1_577_836_800]);
+    for file in [
+        create_parquet_file(seconds.clone()),
+        create_parquet_file(seconds.with_timezone("+01:00")),
+        create_parquet_file(Date64Array::from(vec![1_577_836_800_000])),
+    ] {
+        assert_rows(&[file], "", json!([{"id": 0, "a": "2020-01-01T00:00:00.000Z"}])).await;
+    }
+    let files = [create_parquet_file(Time32SecondArray::from(vec![60]))];
+    assert_refused(&files, "", "is not supported").await;
+    assert_rows(&files, "--exclude-column=a", json!([{"id": 0}])).await;
+}
+
+#[test]
+fn the_schema_flag_extends_the_options_of_an_export() {
+    let parse_schema = |schema: Json| parse_schema_flag(&schema.to_string()).unwrap();
+    let exported = json!({
+        "vector": "[1]f32",
+        "subject": {"type": "string", "full_text_search": true, "filterable": true},
+        "matter": {"type": "string", "partition_key": true},
+        "path": {"type": "string", "glob": true, "filterable": true},
+    });
+    let flag = json!({"subject": {"regex": true}, "matter": {"type": "string", "glob": true}, "path": {"glob": false}});
+    let options = TypeOptions { schema: parse_schema(flag), ..Default::default() };
+    let types = options.choose_types(None, parse_schema(exported).typed, &[]);
+    let [subject, matter, path] = ["subject", "matter", "path"].map(|name| types.attributes[name]);
+    assert!(subject.text.regex && subject.text.full_text_search.is_some());
+    assert!(matter.is_partition_key && matter.text.glob && !path.text.glob);
+    assert!(
+        types
+            .attributes
+            .values()
+            .all(|attribute| attribute.filterable && !attribute.text.has_default_filterable)
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the truncated file is accepted")]
+async fn a_csv_file_that_is_truncated_between_two_lines_is_refused() {
+    let files = [create_file("a.csv", &"id,vector\n1,[1]\n2,[2]\n"[..16])];
+    assert!(read_one_chunk(&files, json!({})).await.is_err(), "the truncated file is accepted");
 }
