@@ -20,4 +20,4 @@ Each is an error that names the cause. A reinterpretation would change ids or ve
 
 ## Limits
 
-The checks of new attributes see the first part that has a value for them. `1,5,2,25` is four integers, although it can be two decimals.
+Dates are accepted as text for an attribute that the namespace already has as a string. `1,5,2,25` is four integers, although it can be two decimals.

@@ -6,7 +6,7 @@
 
 **Cause.** The patterns lacked these forms, and booleans had no check.
 
-**Fix.** The patterns have them. Any single word also counts as a placeholder if 80% of the cells are numbers or booleans. `.5` and `5.` are refused, since they can be a caliber or the number of a paragraph.
+**Fix.** The patterns have them, and currency and percent signs. Any single word also counts as a placeholder if 80% of the cells are numbers or booleans. `.5` and `5.` are refused, since they can be a caliber or the number of a paragraph.
 
 **Cost.** Such columns need a declared type.
 

@@ -8,10 +8,10 @@ use regex::Regex;
 
 use super::text_types::{parse_literal, parse_scalar};
 
-/// Digits with any sign, grouping and decimal separator. Codes such as `007` and `+49` do not match.
+/// Digits with any sign, grouping, decimal separator, currency or percent sign. Codes such as `007` and `+49` do not match.
 static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"[-−－(]?((0|[\d--0]\d*|[\d--0]\d{0,2}([,.'’\s]\d{3})+)([.,．]\d+|\.)?|[.,]\d+)(e[-+]?\d+)?[-)]?",
+        r"[-−－(]?(\p{Sc}\s?-?)?((0|[\d--0]\d*|[\d--0]\d{0,2}([,.'’\s]\d{3})+)([.,．]\d+|\.)?|[.,]\d+)(e[-+]?\d+)?(\s?[\p{Sc}%])?[-)]?",
     )
 });
 /// What spreadsheets, databases, R and Python write instead of a number.

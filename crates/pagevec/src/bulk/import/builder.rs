@@ -9,7 +9,7 @@ use pagevec_index::{
 };
 use rustc_hash::FxHashMap;
 
-use super::column_checks::check_new_attributes;
+use super::column_checks::NewAttributes;
 use super::distinct_ids::{DEFAULT_ID_MEMORY_BYTES, DistinctIdCounter};
 use super::partitions::Partitions;
 use super::row_numbers::RowNumbering;
@@ -71,6 +71,7 @@ pub struct PartBuilder {
     options: ReadOptions,
     types: TypeOptions,
     files: Vec<FileState>,
+    new_attributes: NewAttributes,
     partitions: Partitions,
     numbering: RowNumbering,
     /// The columns of all headers and paths, and of the rows so far.
@@ -125,6 +126,7 @@ impl PartBuilder {
         });
         Ok(Self {
             files: file_states.collect(),
+            new_attributes: NewAttributes::default(),
             numbering: RowNumbering::new(options.first_id, files),
             inherited_attributes: schema.as_ref().map(|schema| schema.attributes.clone()).unwrap_or_default(),
             schema,
@@ -168,7 +170,7 @@ impl PartBuilder {
         }
         self.partitions.add_attributes(path, &mut chunk, &self.options, &types, &self.types.schema.typed)?;
         if !file.is_export {
-            check_new_attributes(&chunk, &file.header_names, self.schema.as_ref(), &self.types)?;
+            self.new_attributes.check_chunk(&chunk, &file.header_names, self.schema.as_ref(), &self.types)?;
         }
         let Chunk { mut rows, has_ids, locations, column_names, input_bytes, .. } = chunk;
         self.column_names.extend(column_names);

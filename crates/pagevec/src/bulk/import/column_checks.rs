@@ -34,14 +34,39 @@ static LOCAL_DATE: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&pattern).expect("the pattern is valid")
 });
 
-/// Checks each attribute of `chunk` that neither `schema` nor `--schema` has. `header_names` are the attributes that the
-/// header of its file lists.
-pub fn check_new_attributes(
-    chunk: &Chunk,
+/// The attributes that the rows of an import have added so far, without a declaration.
+#[derive(Default)]
+pub struct NewAttributes(BTreeMap<String, DateCounts>);
+
+/// The values of one attribute in all chunks so far.
+#[derive(Default)]
+struct DateCounts {
+    date_count: usize,
+    other_count: usize,
+}
+
+impl NewAttributes {
+    /// `header_names` are the attributes that the header of the file of `chunk` lists, and `schema` has the earlier ones.
+    pub fn check_chunk(
+        &mut self,
+        chunk: &Chunk,
+        header_names: &ColumnNames,
+        schema: Option<&Schema>,
+        options: &TypeOptions,
+    ) -> anyhow::Result<()> {
+        let new_names = check_new_names(chunk, header_names, schema, options)?;
+        self.0.extend(new_names.into_iter().map(|name| (name.to_owned(), DateCounts::default())));
+        self.0.iter_mut().try_for_each(|(name, counts)| check_date_texts(chunk, name, counts, options))
+    }
+}
+
+/// Returns the attributes of `chunk` that neither `schema` nor `--schema` has. Fails if one resembles another.
+fn check_new_names<'a>(
+    chunk: &'a Chunk,
     header_names: &ColumnNames,
     schema: Option<&Schema>,
     options: &TypeOptions,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<BTreeSet<&'a str>> {
     let is_known = |name: &str| {
         schema.is_some_and(|schema| schema.attributes.contains_key(name))
             || options.schema.typed.attributes.contains_key(name)
@@ -49,14 +74,11 @@ pub fn check_new_attributes(
     let rows = &chunk.rows.attributes;
     let names = rows.iter().flat_map(|row| row.iter().map(|(name, _)| name));
     let new_names = BTreeSet::from_iter(names.filter(|name| !is_known(name)));
-    if new_names.is_empty() {
-        return Ok(());
-    }
     let known_names = schema.into_iter().flat_map(|schema| schema.attributes.keys());
     let known_names = known_names.chain(options.schema.typed.attributes.keys());
     let mut similar_names =
         BTreeMap::from_iter(known_names.map(|name| (normalize_name(name), name.as_str())));
-    for name in new_names {
+    for &name in &new_names {
         if let Some(other) = similar_names.insert(normalize_name(name), name)
             && !(header_names.contains(name) && header_names.contains(other))
             && !rows.iter().any(|row| row.get(name).and(row.get(other)).is_some())
@@ -66,32 +88,36 @@ pub fn check_new_attributes(
                  a filter on one would miss the other; rename the column, or declare its type with --schema to store both"
             );
         }
-        check_date_texts(chunk, name, options)?;
     }
-    Ok(())
+    Ok(new_names)
 }
 
 /// Fails if most values of the attribute `name` are dates that a range filter would compare by their characters.
-fn check_date_texts(chunk: &Chunk, name: &str, options: &TypeOptions) -> anyhow::Result<()> {
-    let (mut first_local_date, mut date_count, mut other_count) = (None, 0, 0);
+fn check_date_texts(
+    chunk: &Chunk,
+    name: &str,
+    counts: &mut DateCounts,
+    options: &TypeOptions,
+) -> anyhow::Result<()> {
+    let mut first_local_date = None;
     for (index, row) in chunk.rows.attributes.iter().enumerate() {
         for value in row.get(name).into_iter().flat_map(Value::get_elements) {
             let Value::Text(text) = value else { return Ok(()) };
             let text = text.trim();
             if ISO_DATE.is_match(text) {
-                date_count += 1;
+                counts.date_count += 1;
             } else if LOCAL_DATE.is_match(text)
                 || !matches!(parse_formatted_datetime(&options.datetime_formats, text), Ok(None))
             {
-                date_count += 1;
+                counts.date_count += 1;
                 first_local_date.get_or_insert((index, text));
             } else if !text.is_empty() && !is_zero_date(text) {
-                other_count += 1;
+                counts.other_count += 1;
             }
         }
     }
     match first_local_date {
-        Some((index, text)) if date_count >= other_count => bail!(
+        Some((index, text)) if counts.date_count >= counts.other_count => bail!(
             "{}: column {name:?} has dates such as {:?}, which filters would compare as text; pass --schema \
              '{{{name:?}: \"datetime\"}}' and a --datetime-format such as %m/%d/%Y, or declare the type \"string\"",
             chunk.locations.describe_row(index),

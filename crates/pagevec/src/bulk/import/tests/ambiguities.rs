@@ -93,8 +93,11 @@ async fn dates_that_do_not_sort_as_text_need_a_declared_type() {
     ] {
         assert_rows(&[create_column_file(&[text])], "", json!([{"id": 0, "a": text}])).await;
     }
-    let subjects = create_column_file(&["Budget", "1/2/2020", "Re: 1/2/2020"]);
-    assert_eq!(read_one_chunk(&[subjects], json!({})).await.unwrap()[1]["a"], "1/2/2020");
+    let files = [create_column_file(&["2020-01-02"]), create_file("b.csv", "vector,a\n[1],1/3/2020\n")];
+    assert_refused(&files, "", r#"has dates such as "1/3/2020""#).await;
+    let subjects = ["Budget", "Re: 1/2/2020", "1/2/2020"];
+    let expected = subjects.iter().enumerate().map(|(id, subject)| json!({"id": id, "a": subject}));
+    assert_rows(&[create_column_file(&subjects)], "", expected.collect()).await;
 }
 
 #[tokio::test]
@@ -211,7 +214,12 @@ async fn a_load_file_with_an_unquoted_header_keeps_its_text() {
 #[tokio::test]
 async fn one_placeholder_does_not_make_a_column_a_string() {
     for (usual_cell, kind, cells) in [
-        ("9", "numeric", &[".5", "-.5", "5.", "<NA>", "-", "?", "(null)", "unknown", "k. A."][..]),
+        (
+            "9",
+            "numeric",
+            &[".5", "-.5", "5.", "$1,200.50", "12,5 €", "7%", "<NA>", "-", "?", "(null)", "unknown", "k. A."]
+                [..],
+        ),
         ("True", "boolean", &["NULL", "<NA>", "-", "unknown"]),
     ] {
         for cell in cells {
