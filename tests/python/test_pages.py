@@ -96,3 +96,54 @@ def test_a_search_is_refused_after_ten_thousand_rows_and_an_order_continues(name
     query = {"rank_by": ("year", "asc"), "top_k": 10_000}
     page = namespace.query(**query, extra_body={"cursor": namespace.query(**query).next_cursor})
     assert [row.id for row in page.rows] == [10_000]
+
+
+def list_page_ids(namespace, page_size, group_limit, **query):
+    ids, cursor = [], None
+    while True:
+        limit = {"total": page_size, "per": {"attributes": ["document"], "limit": group_limit}}
+        page = namespace.query(**query, limit=limit, extra_body={"cursor": cursor})
+        ids += [row.id for row in page.rows]
+        if not (cursor := getattr(page, "next_cursor", None)):
+            return ids
+
+
+def test_a_search_with_a_group_limit_continues_until_ten_thousand_rows(namespace):
+    ids = list(range(9_999))
+    columns = {"id": ids, "vector": [[id, 1] for id in ids], "document": ids}
+    namespace.write(upsert_columns=columns, distance_metric="euclidean_squared")
+    assert list_page_ids(namespace, 5_000, 2, rank_by=("vector", "kNN", [0, 1])) == ids
+
+
+@pytest.mark.parametrize("format_id", [int, "{:05}".format])
+def test_an_order_skips_thousands_of_rows_of_groups_that_fill_within_a_page(namespace, format_id):
+    # The first page almost fills groups 0 to 2. Each then has more surplus rows than a scan selects.
+    documents = [0, 1, 2] * 2_999 + [0] * 3_000 + [1] * 3_000 + [2] * 3_000 + [3, 0, 4]
+    ids = [format_id(index) for index in range(len(documents))]
+    years = [index // 700 for index in range(len(ids))]
+    namespace.write(
+        upsert_columns={"id": ids, "vector": [[1, 1]] * len(ids), "document": documents, "year": years}
+    )
+
+    def query_page(page_size, cursor):
+        limit = {"total": page_size, "per": {"attributes": ["document"], "limit": 3_000}}
+        return namespace.query(rank_by=("year", "asc"), limit=limit, extra_body={"cursor": cursor})
+
+    page = query_page(10, query_page(8_997, None).next_cursor)
+    assert [row.id for row in page.rows] == [ids[index] for index in [8_997, 11_997, 14_997, -3, -1]]
+    assert not hasattr(page, "next_cursor")
+
+
+def test_a_cursor_is_refused_by_another_snapshot_with_the_same_name(create_client, name, namespace):
+    client, path = create_client(), f"/v1/namespaces/{name}/snapshots"
+    write_rows(namespace)
+    client.post(path, body={"name": "hold"}, cast_to=object)
+    query = {"rank_by": ("year", "asc"), "top_k": 5}
+    cursor = namespace.query(**query, extra_body={"snapshot": "hold"}).next_cursor
+    namespace.write(deletes=["0" * 40])
+    assert len(namespace.query(**query, extra_body={"snapshot": "hold", "cursor": cursor}).rows) == 5
+    version = client.get(path, cast_to=object)["snapshots"][0]["index_version"]
+    client.delete(f"{path}/hold?version={version}", cast_to=object)
+    client.post(path, body={"name": "hold"}, cast_to=object)
+    with pytest.raises(turbopuffer.BadRequestError, match="another snapshot"):
+        namespace.query(**query, extra_body={"snapshot": "hold", "cursor": cursor})

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pagevec_index::{RowId, ValueKey};
 
-/// A cursor has fewer ids and groups than this.
+/// A cursor has fewer ids than this, and fewer groups.
 pub const MAX_CURSOR_ENTRY_COUNT: usize = 10_000;
 /// The strings of a cursor's groups have at most this many bytes in total.
 pub const MAX_CURSOR_GROUP_BYTES: usize = 1 << 20;
@@ -15,6 +15,8 @@ pub const MAX_CURSOR_GROUP_BYTES: usize = 1 << 20;
 pub struct Cursor {
     /// Distinguishes a namespace from a deleted one with the same name.
     pub namespace_created_at_ms: u64,
+    /// Distinguishes a snapshot from a released one with the same name. `None` for the current version.
+    pub snapshot_version: Option<u64>,
     /// The returned rows that neither `group_counts` nor `position` excludes. Long ids are digests.
     pub excluded_ids: Vec<RowId>,
     /// The number of returned rows for each group of a [`GroupLimit`](crate::GroupLimit).
@@ -52,7 +54,7 @@ impl Cursor {
 
     pub(crate) fn is_within_limits(&self) -> bool {
         let measure_key = |key: &ValueKey| if let ValueKey::Bytes(bytes) = key { bytes.len() } else { 0 };
-        self.excluded_ids.len() + self.group_counts.len() < MAX_CURSOR_ENTRY_COUNT
+        self.excluded_ids.len().max(self.group_counts.len()) < MAX_CURSOR_ENTRY_COUNT
             && self.group_counts.keys().flatten().map(measure_key).sum::<usize>() <= MAX_CURSOR_GROUP_BYTES
     }
 }

@@ -36,6 +36,11 @@ impl<'a> AttributeScan<'a> {
         Self { service, namespace, version, stages: ScanStages::new(service, reads), filter, bound: None }
     }
 
+    /// Starts again with another `filter`, and reuses the charged memory.
+    pub fn replace_filter(&mut self, filter: Filter) {
+        (self.filter, self.bound) = (Some(filter), None);
+    }
+
     /// Executes `select` on the current attributes. The columns lack the log's patches, so the patched rows are fetched
     /// whole, and the owners evaluate the others.
     pub async fn select_entries(&mut self, select: AttributeSelect) -> Result<AttributeReply> {

@@ -160,6 +160,7 @@ impl Execution<'_> {
                 ReadVersion::Snapshot(snapshot) => {
                     // The segments may never fit in memory. Concurrent stages would then always exceed the limit on cold bytes.
                     state.lookups.stage_lock = Some(Arc::default());
+                    state.is_snapshot = true;
                     self.create_reader(snapshot.get_version(), &state)
                         .execute_batch(batch.requests, batch.cursors)
                         .await

@@ -29,6 +29,7 @@ pub(super) struct BatchState {
     pub lookups: ReadSet,
     /// The filter of the scope, which that of each request includes. No answer may depend on other rows.
     pub row_filter: Option<Arc<Filter>>,
+    pub is_snapshot: bool,
     searches: Mutex<FxHashMap<SearchKey, Arc<SearchState>>>,
     /// Whether the batch can have several searches, whose first read rounds are then merged.
     pub shares_rounds: bool,
@@ -47,6 +48,7 @@ impl BatchState {
             artifacts,
             lookups,
             row_filter: None,
+            is_snapshot: false,
             searches: Mutex::default(),
             shares_rounds,
             savings: Savings::default(),

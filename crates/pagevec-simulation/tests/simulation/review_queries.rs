@@ -2,6 +2,7 @@
 //! segments, key pages, the log and its patches.
 
 mod cursors;
+mod group_pages;
 mod group_plans;
 mod keyword_ranking;
 

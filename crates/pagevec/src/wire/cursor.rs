@@ -21,7 +21,7 @@ use super::rank_by::MAX_KEY_COUNT;
 use crate::http::ApiError;
 
 /// The seed of the checksum. Change it with the encoding, so that older cursors are refused.
-const FORMAT_VERSION: u64 = 1;
+const FORMAT_VERSION: u64 = 2;
 /// No cursor within the limits has a longer text.
 const MAX_TEXT_BYTES: usize = 3 << 20;
 
@@ -29,6 +29,7 @@ const MAX_TEXT_BYTES: usize = 3 << 20;
 enum Payload {
     Cursor {
         namespace_created_at_ms: u64,
+        snapshot_version: Option<u64>,
         excluded_ids: BoundedList<RowId, MAX_CURSOR_ENTRY_COUNT>,
         group_counts: BoundedList<(KeyList, usize), MAX_CURSOR_ENTRY_COUNT>,
         position: Option<(KeyList, Option<RowId>)>,
@@ -139,6 +140,7 @@ impl QueryHash {
         let payload = match continuation {
             Continuation::Cursor(Cursor {
                 namespace_created_at_ms,
+                snapshot_version,
                 excluded_ids,
                 group_counts,
                 position,
@@ -146,6 +148,7 @@ impl QueryHash {
                 let group_counts = group_counts.into_iter().map(|(group, count)| (encode_keys(group), count));
                 Payload::Cursor {
                     namespace_created_at_ms,
+                    snapshot_version,
                     excluded_ids: BoundedList(excluded_ids),
                     group_counts: BoundedList(group_counts.collect()),
                     position: position.map(|OrderPosition { keys, id }| (encode_keys(keys), id)),
@@ -169,7 +172,7 @@ impl QueryHash {
             postcard::from_bytes::<(Self, Payload)>(is_intact.then_some(content)?).ok()
         };
         let message = match decode_text() {
-            None => "cursor is malformed; send the unchanged next_cursor of the previous page".to_owned(),
+            None => "cursor is malformed, or from another release; send the unchanged next_cursor of the previous page".to_owned(),
             Some((query_hash, _)) if query_hash != self => {
                 "cursor belongs to another query; the namespace, snapshot, rank_by, filters, limit.per and \
                  max_distance must be those of the first page"
@@ -181,14 +184,15 @@ impl QueryHash {
             }
             Some((_, Payload::TooLarge)) => format!(
                 "cursor cannot continue: the earlier pages have reached the limit of {MAX_CURSOR_ENTRY_COUNT} rows \
-                 and groups, or of {MAX_CURSOR_GROUP_BYTES} bytes in the values of groups; narrow filters, or order \
+                 or groups, or of {MAX_CURSOR_GROUP_BYTES} bytes in the values of groups; narrow filters, or order \
                  by attributes without limit.per"
             ),
-            Some((_, Payload::Cursor { namespace_created_at_ms, excluded_ids, group_counts, position })) => {
+            Some((_, Payload::Cursor { namespace_created_at_ms, snapshot_version, excluded_ids, group_counts, position })) => {
                 let (BoundedList(excluded_ids), BoundedList(group_counts)) = (excluded_ids, group_counts);
                 let group_counts = group_counts.into_iter().map(|(group, count)| (decode_keys(group), count));
                 return Ok(Cursor {
                     namespace_created_at_ms,
+snapshot_version,
                     excluded_ids,
                     group_counts: BTreeMap::from_iter(group_counts),
                     position: position.map(|(keys, id)| OrderPosition { keys: decode_keys(keys), id }),

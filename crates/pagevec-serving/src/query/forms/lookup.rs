@@ -15,6 +15,9 @@ use crate::query::{QueryService, ReadSet, read_current_rows};
 use crate::request::{FoundRow, LookupOutcome, LookupRequest, ReadRequest, ReadResult};
 use crate::versions::LoadedVersion;
 
+/// One scan selects up to this many rows beyond its limit, in place of those whose groups the earlier pages have filled.
+const MAX_SURPLUS_ROW_COUNT: usize = 2000;
+
 impl VersionReader<'_> {
     pub(super) async fn execute_lookup(self, request: &LookupRequest, page: Page<'_>) -> Result<ReadOutput> {
         let Self { service, namespace, version, state } = self;
@@ -38,7 +41,7 @@ impl QueryService {
         request: &LookupRequest,
         reads: &ReadSet,
     ) -> Result<LookupOutcome> {
-        let page = Page::new(version, &ReadRequest::Lookup(request.clone()), None)?;
+        let page = Page::new(version, false, &ReadRequest::Lookup(request.clone()), None)?;
         let (outcome, _) = self.lookup_page(namespace, version, request, &page, reads).await?;
         Ok(outcome)
     }
@@ -111,26 +114,36 @@ impl QueryService {
             group_limit.get_types(schema)?;
             attributes.extend_from_slice(&group_limit.attributes);
         }
+        let scan_limit = request.limit + page.count_max_surplus_rows().min(MAX_SURPLUS_ROW_COUNT);
         let create_select = |is_id_descending| AttributeSelect {
             attributes: attributes.clone(),
             output: AttributeOutput::FirstRows(RowOrder {
                 is_descending: request.sort_keys.iter().map(|key| key.is_descending).collect(),
                 is_id_descending,
-                limit: request.limit + page.count_max_surplus_rows(),
+                limit: scan_limit,
                 max_group_row_count: request.group_limit.as_ref().map(|limit| limit.max_row_count),
             }),
         };
-        let mut scan = AttributeScan::new(self, namespace, version, filter, reads);
-        if schema.id_type == pagevec_index::IdType::Text && !request.sort_keys.is_empty() {
-            // This narrows the filter. Otherwise every segment would load the pages of its own first ids.
-            scan.select_entries(create_select(None)).await?;
+        let mut scan = AttributeScan::new(self, namespace, version, filter.clone(), reads);
+        let mut rows = Vec::new();
+        // A scan that leaves the page incomplete has filled a group, which the next one excludes.
+        loop {
+            if schema.id_type == pagevec_index::IdType::Text && !request.sort_keys.is_empty() {
+                // This narrows the filter. Otherwise every segment would load the pages of its own first ids.
+                scan.select_entries(create_select(None)).await?;
+            }
+            let scanned_rows = scan.select_entries(create_select(Some(request.descending))).await?.rows;
+            let last_row = scanned_rows.last().filter(|_| scanned_rows.len() == scan_limit).cloned();
+            rows.extend(scanned_rows);
+            page.retain_admitted_rows(&mut rows, |row| &row.keys[request.sort_keys.len()..]);
+            let Some(last_row) = last_row.filter(|_| rows.len() < request.limit) else { break };
+            let condition = page.create_remainder_condition(schema, request, &rows, last_row)?;
+            scan.replace_filter(Filter::And(filter.iter().cloned().chain([condition]).collect()));
         }
         let create_match = |KeyedRow { keys, id, position, record }| {
             let id = id.unwrap_or_else(|| panic!("an order that includes {ID_FIELD} returns it"));
             (keys, SelectMatch { id, run_id: record.artifact_id, position, record })
         };
-        let mut rows = scan.select_entries(create_select(Some(request.descending))).await?.rows;
-        page.retain_admitted_rows(&mut rows, |row| &row.keys[request.sort_keys.len()..]);
         Ok(rows.into_iter().take(request.limit).map(create_match).collect())
     }
 }

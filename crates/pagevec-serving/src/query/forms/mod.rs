@@ -51,7 +51,7 @@ impl<'a> VersionReader<'a> {
         cursor: Option<&'a Cursor>,
         ticket: Option<RoundTicket>,
     ) -> Result<BoxFuture<'a, Result<ReadOutput>>> {
-        let page = Page::new(self.version, request, cursor)?;
+        let page = Page::new(self.version, self.state.is_snapshot, request, cursor)?;
         Ok(match request {
             ReadRequest::Search { request, group_limit: None, .. } => {
                 self.execute_search(index, request, page, ticket).boxed()

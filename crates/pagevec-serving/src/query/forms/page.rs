@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use pagevec_error::Result;
-use pagevec_index::{Filter, ID_FIELD, InvalidInput, Operator, RowId, ScalarType, Schema, Value, ValueKey};
+use pagevec_index::{
+    Filter, ID_FIELD, InvalidInput, KeyedRow, Operator, RowId, ScalarType, Schema, Value, ValueKey,
+};
 use rustc_hash::FxHashMap;
 
 use super::groups::Group;
@@ -21,6 +23,7 @@ pub(super) struct Page<'a> {
     /// The conformed conditions for the rows that `cursor` does not exclude.
     conditions: Vec<Filter>,
     namespace_created_at_ms: u64,
+    snapshot_version: Option<u64>,
     pub offset: usize,
     row_count: usize,
     max_group_row_count: usize,
@@ -93,8 +96,13 @@ fn create_group_condition(
 }
 
 impl<'a> Page<'a> {
-    /// Fails unless `cursor` can belong to `request` and to the namespace of `version`.
-    pub fn new(version: &LoadedVersion, request: &ReadRequest, cursor: Option<&'a Cursor>) -> Result<Self> {
+    /// Fails unless `cursor` can belong to `request` and to the namespace or the snapshot of `version`.
+    pub fn new(
+        version: &LoadedVersion,
+        is_snapshot: bool,
+        request: &ReadRequest,
+        cursor: Option<&'a Cursor>,
+    ) -> Result<Self> {
         let (limit, offset, group_limit) = match request {
             ReadRequest::Search { request, offset, group_limit } => (request.top_k, *offset, group_limit),
             ReadRequest::TextSearch(search) => (search.top_k, search.offset, &search.group_limit),
@@ -105,6 +113,7 @@ impl<'a> Page<'a> {
             cursor,
             conditions: Vec::new(),
             namespace_created_at_ms: version.head.created_at_ms,
+            snapshot_version: is_snapshot.then_some(version.head.version),
             offset,
             row_count: limit.saturating_sub(offset),
             max_group_row_count: group_limit.as_ref().map_or(usize::MAX, |limit| limit.max_row_count),
@@ -112,6 +121,10 @@ impl<'a> Page<'a> {
         let Some(cursor) = cursor else { return Ok(page) };
         if cursor.namespace_created_at_ms != page.namespace_created_at_ms {
             let message = "cursor belongs to another namespace with this name; start again without cursor";
+            return Err(InvalidInput::new(message).into());
+        }
+        if cursor.snapshot_version != page.snapshot_version {
+            let message = "cursor belongs to another snapshot with this name; start again without cursor";
             return Err(InvalidInput::new(message).into());
         }
         let schema = version.get_schema();
@@ -167,6 +180,28 @@ impl<'a> Page<'a> {
         counts.filter(|&&count| count < self.max_group_row_count).sum()
     }
 
+    /// Returns the condition for the rows of a lookup that can follow `admitted_rows`, which are those of this page up
+    /// to `last_row`.
+    pub fn create_remainder_condition(
+        &self,
+        schema: &Schema,
+        request: &LookupRequest,
+        admitted_rows: &[KeyedRow],
+        last_row: KeyedRow,
+    ) -> Result<Filter> {
+        let sort_key_count = request.sort_keys.len();
+        let mut cursor = self.cursor.cloned().unwrap_or_default();
+        for row in admitted_rows {
+            *cursor.group_counts.entry(Group::from(&row.keys[sort_key_count..])).or_default() += 1;
+        }
+        let position = OrderPosition { keys: last_row.keys[..sort_key_count].to_vec(), id: last_row.id };
+        let mut conditions = vec![create_order_condition(schema, request, &position)?];
+        if let Some(limit) = &request.group_limit {
+            conditions.extend(create_group_condition(schema, limit, &cursor)?);
+        }
+        Ok(Filter::And(conditions))
+    }
+
     /// Returns what follows the `rows` of a search, each with its id and, under a group limit, its group.
     pub fn continue_search<'r>(
         &self,
@@ -220,6 +255,7 @@ impl<'a> Page<'a> {
         }
         let mut cursor = self.cursor.cloned().unwrap_or_default();
         cursor.namespace_created_at_ms = self.namespace_created_at_ms;
+        cursor.snapshot_version = self.snapshot_version;
         for group in groups.filter(|group| !group.is_empty()) {
             *cursor.group_counts.entry(Group::from(group)).or_default() += 1;
         }
