@@ -44,10 +44,12 @@ impl ImportRequest {
         if let Some(job_id) = self.find_resumed_import(head) {
             return Err(Error::new(ErrorCode::Conflict, format!("import {job_id} has the same resume_key")));
         }
-        let Self { declaration, filterable_names, resume_key, part_layout, .. } = self.clone();
+        let Self { mut declaration, filterable_names, resume_key, part_layout, .. } = self.clone();
         if let Some(schema) = &head.schema {
             WriteRequest { filterable_names, ..Default::default() }.conform(Some(schema))?;
+            declaration.check_disabled_options(schema)?;
         }
+        declaration.disabled_options.clear();
         begin_import(
             head,
             ImportState { resume_key, part_layout, declaration, ..Default::default() },
