@@ -103,13 +103,14 @@ impl RankingReply {
     /// Turns the stored profiles of the rows into their current ones, and adds those to the statistics. Each row must
     /// have one of `patches`.
     pub fn apply_patches(&mut self, ranking: &Ranking, patches: &LogPatches) {
+        let mut evaluator = ranking.create_evaluator();
         let mut changes_by_patch = FxHashMap::default();
         let mut rows = std::mem::take(&mut self.rows);
         for row in &mut rows {
             let patch = row.id.as_ref().and_then(|id| patches.find_patch(id)).expect("the row has a patch");
             let changes = changes_by_patch
                 .entry(std::ptr::from_ref(patch))
-                .or_insert_with(|| ranking.analyze_patch(patch));
+                .or_insert_with(|| ranking.analyze_patch(patch, &mut evaluator));
             for (clause_index, (profile, change)) in row.profiles.iter_mut().zip(changes).enumerate() {
                 if let Some(change) = change {
                     profile.clone_from(change);

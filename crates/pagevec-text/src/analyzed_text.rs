@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use crate::AnalyzerOptions;
 use crate::analyzer::{Analyzer, STRING_POSITION_GAP};
+use crate::{AnalyzerOptions, TokenQuery};
 
 /// One occurrence of a term.
 #[derive(Debug)]
@@ -13,7 +13,8 @@ struct Occurrence {
     position: u32,
 }
 
-/// A value that is tokenized once for any number of conditions. It has the terms and positions that an index would.
+/// A value that is tokenized once for any number of conditions. It has their terms, at the positions that an
+/// index would.
 #[derive(Debug)]
 pub struct AnalyzedText {
     pub(crate) options: AnalyzerOptions,
@@ -23,19 +24,37 @@ pub struct AnalyzedText {
     occurrences: Vec<Occurrence>,
 }
 
-impl AnalyzedText {
-    /// Analyzes the `strings` of one value.
-    pub fn new<'a>(options: AnalyzerOptions, strings: impl IntoIterator<Item = &'a str>) -> Self {
-        Self::with_selected_terms(options, strings, |_| true)
+/// Analyzes values for some queries.
+pub struct ValueAnalyzer<'a> {
+    options: AnalyzerOptions,
+    analyzer: Analyzer,
+    /// Sorted.
+    terms: Vec<&'a str>,
+    /// Sorted. None starts with another.
+    prefixes: Vec<&'a str>,
+}
+
+impl<'a> ValueAnalyzer<'a> {
+    pub fn new(options: AnalyzerOptions, queries: impl IntoIterator<Item = &'a TokenQuery>) -> Self {
+        let (mut terms, mut prefixes) = (Vec::new(), Vec::new());
+        for query in queries {
+            terms.extend(query.term_sets.iter().flatten().map(String::as_str));
+            prefixes.extend(query.prefix.as_deref());
+        }
+        terms.sort_unstable();
+        prefixes.sort_unstable();
+        prefixes.dedup_by(|prefix, previous| prefix.starts_with(*previous));
+        Self { options, analyzer: Analyzer::new(options), terms, prefixes }
     }
 
-    /// Omits the terms that fail `is_selected`.
-    pub(crate) fn with_selected_terms<'a>(
-        options: AnalyzerOptions,
-        strings: impl IntoIterator<Item = &'a str>,
-        is_selected: impl Fn(&str) -> bool,
-    ) -> Self {
-        let mut analyzer = Analyzer::new(options);
+    /// Analyzes the `strings` of one value.
+    pub fn analyze_value<'b>(&mut self, strings: impl IntoIterator<Item = &'b str>) -> AnalyzedText {
+        let Self { options, analyzer, terms, prefixes } = self;
+        let is_selected = |term: &str| {
+            let earlier_prefixes = &prefixes[..prefixes.partition_point(|&prefix| prefix <= term)];
+            earlier_prefixes.last().is_some_and(|prefix| term.starts_with(prefix))
+                || terms.binary_search(&term).is_ok()
+        };
         let (mut characters, mut occurrences) = (String::new(), Vec::new());
         let (mut token_count, mut end_position) = (0, 0);
         for text in strings {
@@ -53,9 +72,11 @@ impl AnalyzedText {
         occurrences.sort_unstable_by_key(|occurrence| {
             (&characters.as_bytes()[occurrence.term_range.clone()], occurrence.position)
         });
-        Self { options, token_count, characters, occurrences }
+        AnalyzedText { options: *options, token_count, characters, occurrences }
     }
+}
 
+impl AnalyzedText {
     /// Returns the occurrences whose term is at least `min_term`, in order.
     fn list_occurrences(&self, min_term: &str) -> impl Iterator<Item = (&str, u32)> {
         let get_term = |occurrence: &Occurrence| &self.characters[occurrence.term_range.clone()];

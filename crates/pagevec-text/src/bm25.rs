@@ -64,7 +64,7 @@ impl TextProfile {
         Self::from_text(query, &query.analyze_value(strings))
     }
 
-    /// `text` must be analyzed with [`TokenQuery::get_options`].
+    /// `text` must be the result of a [`ValueAnalyzer`](crate::ValueAnalyzer) that has `query`.
     pub fn from_text(query: &TokenQuery, text: &AnalyzedText) -> Self {
         assert_eq!(text.options, query.options, "the value and the operand have different analyzers");
         let get_frequency = |terms: &Vec<String>| {

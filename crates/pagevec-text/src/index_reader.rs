@@ -1,9 +1,10 @@
 //! Evaluates token queries on an index, from the ranges of its body that the caller has loaded.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use tantivy::directory::OwnedBytes;
 use tantivy::index::SegmentId;
@@ -16,6 +17,9 @@ use crate::bm25::LengthSum;
 use crate::directory::{BodySlice, HeaderDirectory, read_with_slices};
 use crate::index_writer::{FIELD, POSITIONS_EXTENSION, create_index_builder};
 use crate::{AnalyzerOptions, IndexError, IndexHeader, TokenOperator, TokenQuery};
+
+/// An index keeps the rows of this many recent prefixes, which together take one byte per row.
+const CACHED_PREFIX_COUNT: usize = 8;
 
 /// The loaded ranges of the body of one index.
 pub trait PostingsSource {
@@ -40,6 +44,9 @@ pub struct TextIndex {
     /// The code of each row's number of tokens.
     pub(crate) length_codes: Vec<u8>,
     pub(crate) length_sum: LengthSum,
+    /// The results of [`Self::match_prefix`], the newest first. A prefix can cover millions of terms, and the conditions
+    /// of a filter and the rounds of a search repeat it.
+    prefix_matches: Mutex<VecDeque<(String, Vec<u64>)>>,
     memory_bytes: usize,
 }
 
@@ -83,8 +90,18 @@ impl TextIndex {
             length_codes.extend((0..lengths.num_docs()).map(|row| lengths.fieldnorm_id(row)));
         }
         let length_sum = length_codes.iter().copied().collect();
-        let memory_bytes = memory_bytes + length_codes.len();
-        Ok(Self { options, row_count, reader, positions_offset, length_codes, length_sum, memory_bytes })
+        let memory_bytes = memory_bytes + length_codes.len() * (1 + CACHED_PREFIX_COUNT / 8);
+        let prefix_matches = Mutex::default();
+        Ok(Self {
+            options,
+            row_count,
+            reader,
+            positions_offset,
+            length_codes,
+            length_sum,
+            prefix_matches,
+            memory_bytes,
+        })
     }
 
     pub fn get_options(&self) -> AnalyzerOptions {
@@ -200,9 +217,17 @@ impl TextIndex {
         source: &dyn PostingsSource,
     ) -> Result<Option<Vec<u64>>, IndexError> {
         let Some(prefix) = &query.prefix else { return Ok(None) };
+        let lock_matches = || self.prefix_matches.lock().expect("no holder panics");
+        if let Some((_, words)) = lock_matches().iter().find(|(known, _)| known == prefix) {
+            return Ok(Some(words.clone()));
+        }
         let mut stream = self.stream_expansions(prefix, false)?;
-        self.unite_postings(std::iter::from_fn(|| stream.next().map(|(_, term)| term.clone())), source)
-            .map(Some)
+        let terms = std::iter::from_fn(|| stream.next().map(|(_, term)| term.clone()));
+        let words = self.unite_postings(terms, source)?;
+        let mut matches = lock_matches();
+        matches.truncate(CACHED_PREFIX_COUNT - 1);
+        matches.push_front((prefix.clone(), words.clone()));
+        Ok(Some(words))
     }
 
     /// Returns the rows of `candidates` for which [`TokenQuery::matches`] is true. In both bitmaps, bit `i % 64` of

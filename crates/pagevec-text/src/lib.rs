@@ -6,6 +6,7 @@ mod analyzed_text;
 mod analyzer;
 mod analyzer_encoding;
 mod bm25;
+mod case_folding_cost;
 mod directory;
 mod index_reader;
 mod index_writer;
@@ -14,12 +15,12 @@ mod pattern;
 mod token_query;
 mod word_analyzer;
 
-pub use analyzed_text::AnalyzedText;
+pub use analyzed_text::{AnalyzedText, ValueAnalyzer};
 pub use analyzer::{AnalyzerOptions, LATEST_ANALYZER_REVISION, Language};
 pub use bm25::{BM25_B, BM25_K1, Bm25Statistics, Bm25Weights, TextProfile};
 pub use index_reader::{PostingsSource, TextIndex};
 pub use index_writer::{IndexHeader, build_index};
-pub use pattern::{Pattern, PatternSyntax};
+pub use pattern::{Pattern, PatternMatcher, PatternSyntax};
 pub use token_query::{MAX_OPERAND_BYTES, MAX_QUERY_TOKEN_COUNT, MAX_SLOP, TokenOperator, TokenQuery};
 
 /// A query or an option is invalid.

@@ -1,15 +1,26 @@
 //! Globs and regular expressions.
 
 use std::str::Chars;
+use std::sync::Mutex;
 
-use regex::{Regex, RegexBuilder};
+use regex_automata::Input;
+use regex_automata::meta::{BuildError, Cache, Regex};
+use regex_automata::nfa::thompson::WhichCaptures;
+use regex_automata::util::syntax;
 use serde::{Deserialize, Serialize};
 
 use crate::InvalidText;
+use crate::case_folding_cost::{CODE_POINT_COUNT, count_folded_code_points};
 
 const MAX_PATTERN_BYTES: usize = 4096;
 /// Bounds the memory of a pattern, and the time that it takes to compile and per byte of text.
 const MAX_COMPILED_BYTES: usize = 2 << 20;
+/// The classes of a case-insensitive pattern may be as wide as this many of `[\s\S]`. Each takes about 15 ms to compile.
+const MAX_FOLDED_CLASS_COUNT: u64 = 16;
+/// The lazily built states of one running search, in each direction.
+const MAX_STATE_BYTES: usize = 2 << 20;
+/// A pattern keeps the states of its last search if they exceed its own size by at most this much.
+const MAX_RETAINED_CACHE_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PatternSyntax {
@@ -24,33 +35,108 @@ pub enum PatternSyntax {
 #[derive(Debug)]
 pub struct Pattern {
     regex: Regex,
+    /// The pool of `regex` would keep one cache for each thread.
+    cache: Mutex<Option<Box<Cache>>>,
+}
+
+/// Matches a [`Pattern`] against many strings, and reuses the states that it builds.
+pub struct PatternMatcher<'a> {
+    pattern: &'a Pattern,
+    /// `None` until the first search.
+    cache: Option<Box<Cache>>,
+}
+
+fn translate_pattern(
+    syntax: PatternSyntax,
+    pattern: &str,
+    has_class_escapes: bool,
+) -> Result<String, InvalidText> {
+    if pattern.len() > MAX_PATTERN_BYTES {
+        return Err(InvalidText(format!(
+            "the pattern has {} bytes, the limit is {MAX_PATTERN_BYTES}",
+            pattern.len()
+        )));
+    }
+    if syntax == PatternSyntax::Regex {
+        Ok(pattern.to_owned())
+    } else {
+        translate_glob(pattern, has_class_escapes)
+    }
+}
+
+fn describe_build_error(error: BuildError) -> InvalidText {
+    InvalidText(match (error.syntax_error(), error.size_limit()) {
+        (Some(cause), _) => format!("invalid pattern: {cause}"),
+        (_, Some(limit)) => {
+            format!("invalid pattern: once compiled, it exceeds the size limit of {limit} bytes")
+        }
+        _ => format!("invalid pattern: {error}"),
+    })
 }
 
 impl Pattern {
-    /// Without `has_class_escapes`, a backslash in a class of a glob is a member.
-    pub fn new(syntax: PatternSyntax, pattern: &str, has_class_escapes: bool) -> Result<Self, InvalidText> {
-        if pattern.len() > MAX_PATTERN_BYTES {
+    /// Fails if [`Self::new`] would take long for the `pattern` of a request. A stored filter has no such limit.
+    pub fn check_compile_time(syntax: PatternSyntax, pattern: &str) -> Result<(), InvalidText> {
+        let expression = translate_pattern(syntax, pattern, true)?;
+        let count = count_folded_code_points(&expression, syntax == PatternSyntax::CaseInsensitiveGlob);
+        let max_count = MAX_FOLDED_CLASS_COUNT * CODE_POINT_COUNT;
+        if count > max_count {
             return Err(InvalidText(format!(
-                "the pattern has {} bytes, the limit is {MAX_PATTERN_BYTES}",
-                pattern.len()
+                "the classes of the case-insensitive pattern have {count} characters, the limit is {max_count}; use \
+                 `?` in a glob or `(?s).` in a regex for any character"
             )));
         }
-        let expression = if syntax == PatternSyntax::Regex {
-            pattern.to_owned()
-        } else {
-            translate_glob(pattern, has_class_escapes)?
-        };
-        let regex = RegexBuilder::new(&expression)
-            .case_insensitive(syntax == PatternSyntax::CaseInsensitiveGlob)
-            .size_limit(MAX_COMPILED_BYTES)
-            .build()
-            .map_err(|error| InvalidText(format!("invalid pattern: {error}")))?;
-        Ok(Self { regex })
+        Ok(())
+    }
+
+    /// Without `has_class_escapes`, a backslash in a class of a glob is a member.
+    pub fn new(syntax: PatternSyntax, pattern: &str, has_class_escapes: bool) -> Result<Self, InvalidText> {
+        // A search allocates a slot for each pair of a state and a capture group, which no size limit counts.
+        let config = Regex::config()
+            .which_captures(WhichCaptures::Implicit)
+            .nfa_size_limit(Some(MAX_COMPILED_BYTES))
+            .hybrid_cache_capacity(MAX_STATE_BYTES);
+        let regex = Regex::builder()
+            .configure(config)
+            .syntax(syntax::Config::new().case_insensitive(syntax == PatternSyntax::CaseInsensitiveGlob))
+            .build(&translate_pattern(syntax, pattern, has_class_escapes)?)
+            .map_err(describe_build_error)?;
+        Ok(Self { regex, cache: Mutex::default() })
+    }
+
+    /// Returns an upper bound on the memory of the pattern between searches.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.regex.memory_usage() + self.get_max_cache_bytes()
+    }
+
+    fn get_max_cache_bytes(&self) -> usize {
+        self.regex.memory_usage() + MAX_RETAINED_CACHE_BYTES
+    }
+
+    pub fn create_matcher(&self) -> PatternMatcher<'_> {
+        PatternMatcher { pattern: self, cache: self.cache.lock().expect("no holder panics").take() }
     }
 
     /// Returns whether any of `strings` matches.
     pub fn matches<'a>(&self, strings: impl IntoIterator<Item = &'a str>) -> bool {
-        strings.into_iter().any(|text| self.regex.is_match(text))
+        let mut matcher = self.create_matcher();
+        strings.into_iter().any(|text| matcher.matches_string(text))
+    }
+}
+
+impl PatternMatcher<'_> {
+    pub fn matches_string(&mut self, text: &str) -> bool {
+        let regex = &self.pattern.regex;
+        let cache = self.cache.get_or_insert_with(|| regex.create_cache().into());
+        regex.search_half_with(cache, &Input::new(text).earliest(true)).is_some()
+    }
+}
+
+impl Drop for PatternMatcher<'_> {
+    fn drop(&mut self) {
+        let cache =
+            self.cache.take().filter(|cache| cache.memory_usage() <= self.pattern.get_max_cache_bytes());
+        *self.pattern.cache.lock().expect("no holder panics") = cache;
     }
 }
 
@@ -59,7 +145,7 @@ fn describe_invalid_glob(problem: &str) -> InvalidText {
 }
 
 fn append_literal(character: char, expression: &mut String) {
-    expression.push_str(&regex::escape(character.encode_utf8(&mut [0; 4])));
+    expression.push_str(&regex_syntax::escape(character.encode_utf8(&mut [0; 4])));
 }
 
 /// Accepts the syntax of the `globset` crate. That crate matches bytes, so its `?`, its classes and its case folding

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::analyzer::{BOUNDARY_TERM, Word};
-use crate::{AnalyzedText, AnalyzerOptions, InvalidText, LATEST_ANALYZER_REVISION, legacy_analyzer};
+use crate::{
+    AnalyzedText, AnalyzerOptions, InvalidText, LATEST_ANALYZER_REVISION, ValueAnalyzer, legacy_analyzer,
+};
 
 /// Words of one operand, stop words included.
 pub const MAX_QUERY_TOKEN_COUNT: usize = 1024;
@@ -166,12 +168,7 @@ impl TokenQuery {
 
     /// Analyzes the `strings` of one value for this query alone.
     pub(crate) fn analyze_value<'a>(&self, strings: impl IntoIterator<Item = &'a str>) -> AnalyzedText {
-        let mut terms = Vec::from_iter(self.term_sets.iter().flatten().map(String::as_str));
-        terms.sort_unstable();
-        AnalyzedText::with_selected_terms(self.options, strings, |term| {
-            terms.binary_search(&term).is_ok()
-                || self.prefix.as_ref().is_some_and(|prefix| term.starts_with(prefix))
-        })
+        ValueAnalyzer::new(self.options, [self]).analyze_value(strings)
     }
 
     /// Evaluates the condition on the `strings` of one value, without an index.
@@ -179,7 +176,7 @@ impl TokenQuery {
         self.matches_text(&self.analyze_value(strings))
     }
 
-    /// Like [`Self::matches`], for a value that is analyzed with [`Self::get_options`].
+    /// Like [`Self::matches`], for the result of a [`ValueAnalyzer`] that has this query.
     pub fn matches_text(&self, text: &AnalyzedText) -> bool {
         assert_eq!(text.options, self.options, "the value and the operand have different analyzers");
         let has_term = |term: &String| text.list_positions(term).next().is_some();

@@ -95,14 +95,18 @@ impl WordAnalyzer {
 
     /// Applies NFKC and case folding, removes invisible characters, and unifies the apostrophes.
     fn normalize_segment(&self, segment: &str) -> String {
+        let AnalyzerOptions { case_sensitive, language, .. } = self.options;
+        if segment.is_ascii() && !case_sensitive && language != Language::Turkish {
+            return segment.to_ascii_lowercase();
+        }
         let ignorable_set = CodePointSetData::new::<DefaultIgnorableCodePoint>();
         let characters = (segment.chars())
             .filter(|&character| !character.is_control() && !ignorable_set.contains(character))
             .map(|character| if APOSTROPHES.contains(&character) { '\'' } else { character });
         let normalizer = ComposingNormalizer::new_nfkc();
         let mut word = String::from_iter(normalizer.normalize_iter(characters));
-        if !self.options.case_sensitive {
-            word = normalizer.normalize(&fold_case(&word, self.options.language)).into_owned();
+        if !case_sensitive {
+            word = normalizer.normalize(&fold_case(&word, language)).into_owned();
         }
         word.trim_matches('\'').to_owned()
     }

@@ -50,6 +50,8 @@ fn list_matches(
     let index = TextIndex::open(header).unwrap();
     let words = index.match_rows(&query, &vec![u64::MAX; rows.len().div_ceil(64)], &body).unwrap();
     let profiles = index.read_profiles(&query, &Vec::from_iter(0..rows.len() as u32), &body).unwrap();
+    let other_query = TokenQuery::for_ranking(options, true, "guilty o").unwrap();
+    let mut shared_analyzer = ValueAnalyzer::new(options, [&other_query, &query]);
     let mut statistics = Bm25Statistics::default();
     let mut matches = Vec::new();
     for (row, strings) in rows.iter().enumerate() {
@@ -61,7 +63,7 @@ fn list_matches(
             "{context}"
         );
         assert_eq!(
-            query.matches_text(&AnalyzedText::new(options, strings.iter().copied())),
+            query.matches_text(&shared_analyzer.analyze_value(strings.iter().copied())),
             is_match,
             "{context}"
         );
@@ -301,4 +303,20 @@ fn backslash_escapes_within_a_glob_class_unless_the_filter_is_older() {
         });
         assert_eq!(actual, expected, "{glob} on {text:?}");
     }
+}
+
+#[test]
+fn repeated_prefix_reads_no_postings_again() {
+    let options = AnalyzerOptions::default();
+    let texts = Vec::from_iter((0..64).map(|row| format!("abb{row} abc{row}x abc{row}y abd{row}")));
+    let (header, body) = build_index(options, texts.iter().map(|text| [text.as_str()].into_iter()));
+    let index = TextIndex::open(header).unwrap();
+    let match_prefix = |prefix, source: &Vec<u8>| {
+        index.match_rows(&TokenQuery::new(options, PREFIX, prefix).unwrap(), &[u64::MAX], source).ok()
+    };
+    assert_eq!(match_prefix("abc6", &Vec::new()), None);
+    for source in [&body, &Vec::new()] {
+        assert_eq!(match_prefix("abc6", source), Some(vec![1 << 6 | 0b1111 << 60]));
+    }
+    assert_eq!(match_prefix("abc", &body), Some(vec![u64::MAX]));
 }

@@ -73,17 +73,29 @@ impl PatternScan {
 
     /// Tests the patterns on `pages`, which are the first of [`Self::list_next_pages`], in the same order.
     pub fn match_pages(mut self, pages: &[Arc<SectionPage>]) -> Result<Self, FormatError> {
+        let mut work_by_condition = Vec::<(Arc<TextCondition>, Vec<_>)>::new();
         for (page, (extent, task_indexes)) in pages.iter().zip(self.pending_pages.drain(..pages.len())) {
             let Some(TextPage::Strings(strings)) = page.get_text() else {
                 return Err(FormatError::new(&extent, "expected a page of strings"));
             };
             for task_index in task_indexes {
-                let PatternTask { segment_index, candidates, matches } = &mut self.tasks[task_index];
-                if let TextMatcher::Pattern(pattern) =
-                    self.segments[*segment_index].compile_condition(&matches.condition)?
-                {
-                    strings.match_rows(pattern, candidates, &mut matches.rows);
+                let (condition, work) =
+                    (&self.tasks[task_index].matches.condition, (extent, strings, task_index));
+                match work_by_condition.iter_mut().find(|(known, _)| known == condition) {
+                    Some((_, known_work)) => known_work.push(work),
+                    None => work_by_condition.push((condition.clone(), vec![work])),
                 }
+            }
+        }
+        // An owner holds one compiled pattern per thread, however many subqueries wait.
+        for (condition, work) in work_by_condition {
+            let matcher = condition.create_temporary_matcher();
+            let matcher = matcher.map_err(|error| FormatError::new(&work[0].0, error.to_string()))?;
+            let TextMatcher::Pattern(pattern) = &*matcher else { continue };
+            let mut matcher = pattern.create_matcher();
+            for (_, strings, task_index) in work {
+                let PatternTask { candidates, matches, .. } = &mut self.tasks[task_index];
+                strings.match_rows(&mut matcher, candidates, &mut matches.rows);
             }
         }
         Ok(self)

@@ -5,7 +5,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use pagevec_text::{AnalyzerOptions, IndexHeader, Pattern, TextIndex, build_index};
+use pagevec_text::{AnalyzerOptions, IndexHeader, PatternMatcher, TextIndex, build_index};
 use pagevec_vector::PodVec;
 use serde::{Deserialize, Serialize};
 
@@ -137,10 +137,15 @@ impl StringsPage {
     }
 
     /// Adds the rows of `candidates` with a string that matches `pattern` to `matches`.
-    pub(super) fn match_rows(&self, pattern: &Pattern, candidates: &RowMask, matches: &mut RowMask) {
+    pub(super) fn match_rows(
+        &self,
+        pattern: &mut PatternMatcher<'_>,
+        candidates: &RowMask,
+        matches: &mut RowMask,
+    ) {
         for (index, &row) in self.rows.iter().enumerate() {
             if candidates.contains_row(row as usize)
-                && pattern.matches([&self.text[get_offset_range(&self.offsets, index)]])
+                && pattern.matches_string(&self.text[get_offset_range(&self.offsets, index)])
             {
                 matches.insert_row(row as usize);
             }

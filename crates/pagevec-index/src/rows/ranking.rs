@@ -6,6 +6,7 @@ use pagevec_text::{Bm25Statistics, Bm25Weights, MAX_QUERY_TOKEN_COUNT, TextProfi
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
+use super::filter::TextEvaluator;
 use super::{
     Filter, InvalidInput, Patch, Schema, TextCondition, TextMatcher, Value, abbreviate_text, ensure_input,
 };
@@ -183,10 +184,22 @@ impl Ranking {
     }
 
     /// Returns for each clause the profile of the value that `patch` sets, if it changes that attribute.
-    pub(crate) fn analyze_patch(&self, patch: &Patch) -> Vec<Option<TextProfile>> {
-        let analyze_change =
-            |clause: Clause<'_>| Some(clause.analyze_value(patch.get_change(&clause.condition.attribute)?));
+    pub(crate) fn analyze_patch<'a>(
+        &'a self,
+        patch: &Patch,
+        evaluator: &mut TextEvaluator<'a>,
+    ) -> Vec<Option<TextProfile>> {
+        evaluator.begin_row();
+        let analyze_change = |Clause { condition, query }: Clause<'a>| {
+            let value = patch.get_change(&condition.attribute)?;
+            Some(TextProfile::from_text(query, evaluator.analyze_value(&condition.attribute, query, value)))
+        };
         self.list_clauses().map(analyze_change).collect()
+    }
+
+    /// Returns the evaluator for [`Self::analyze_patch`].
+    pub(crate) fn create_evaluator(&self) -> TextEvaluator<'_> {
+        TextEvaluator::new(self.clauses.iter().map(|clause| &**clause).collect())
     }
 
     /// Returns the weights of each clause. `statistics` is empty if no row has contributed to it.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::Filter;
+use pagevec_index::limits::MAX_FILTER_PATTERN_COUNT;
 use pagevec_storage::Priority;
 
 use super::admission::QueryPermit;
@@ -59,9 +60,19 @@ impl QueryService {
     ) -> Result<BatchOutcome> {
         permit.grow_to(batch.requests.len())?;
         let row_filter = scope.get_row_filter();
-        let restricted_requests = row_filter
-            .map(|filter| Vec::from_iter(batch.requests.iter().map(|request| request.restrict_rows(filter))));
-        let batch = ReadBatch { requests: restricted_requests.as_deref().unwrap_or(batch.requests), ..batch };
+        let has_pattern = batch.requests.iter().filter_map(ReadRequest::get_filter).any(Filter::has_pattern);
+        let mut own_requests = match row_filter {
+            Some(filter) => {
+                Some(batch.requests.iter().map(|request| request.restrict_rows(filter)).collect())
+            }
+            None => has_pattern.then(|| batch.requests.to_vec()),
+        };
+        let filters = own_requests.iter_mut().flatten().filter_map(ReadRequest::get_filter_mut);
+        // Conforming refuses a filter with more patterns.
+        let patterns = filters
+            .flat_map(|filter| filter.detach_patterns().into_iter().take(MAX_FILTER_PATTERN_COUNT + 1));
+        let patterns = Vec::from_iter(patterns);
+        let batch = ReadBatch { requests: own_requests.as_deref().unwrap_or(batch.requests), ..batch };
         let account = self
             .cost_ledger
             .admit_query(permit.tenant_id, batch.requests)
@@ -74,8 +85,14 @@ impl QueryService {
             quota,
         };
         record_query(&execution.namespace);
-        let read = self.run_retained_read(|| execution.run_attempt(), || execution.is_version_retained());
-        let read = pin!(read);
+        let read = pin!(async {
+            for pattern in patterns {
+                quota.charge_request_bytes(
+                    self.environment.compute_heavy(move || pattern.compile_pattern()).await,
+                )?;
+            }
+            self.run_retained_read(|| execution.run_attempt(), || execution.is_version_retained()).await
+        });
         let result = account.run_query(pin!(permit.run_query(read))).await;
         if row_filter.is_some() { withhold_work_counts(result, quota) } else { result }
     }

@@ -14,6 +14,8 @@ const MAX_CONCURRENT_CANDIDATE_BYTES: usize = 8 << 20;
 struct Account {
     reservation: MemoryReservation,
     charged_bytes: usize,
+    /// The part of `charged_bytes` that outlasts an attempt.
+    request_bytes: usize,
     /// The sum of the live [`CandidateCharge`]s.
     candidate_bytes: usize,
     /// See [`MAX_CONCURRENT_CANDIDATE_BYTES`].
@@ -42,8 +44,15 @@ pub struct ReadQuota(Option<Arc<Mutex<Account>>>);
 impl ReadQuota {
     /// Creates a quota that grows `reservation` as needed.
     pub fn new(reservation: MemoryReservation) -> Self {
-        let (charged_bytes, candidate_bytes, large_search_lock, refusal) = Default::default();
-        let account = Account { reservation, charged_bytes, candidate_bytes, large_search_lock, refusal };
+        let (charged_bytes, request_bytes, candidate_bytes, large_search_lock, refusal) = Default::default();
+        let account = Account {
+            reservation,
+            charged_bytes,
+            request_bytes,
+            candidate_bytes,
+            large_search_lock,
+            refusal,
+        };
         Self(Some(Arc::new(Mutex::new(account))))
     }
 
@@ -54,10 +63,16 @@ impl ReadQuota {
         account.grow_reservation()
     }
 
-    /// Records that the query has dropped all that it retained. The reservation keeps its size.
+    /// Like [`Self::charge_bytes`], for memory that all attempts of the query share.
+    pub(super) fn charge_request_bytes(&self, byte_count: usize) -> Result<()> {
+        self.0.iter().for_each(|account| account.lock().request_bytes += byte_count);
+        self.charge_bytes(byte_count)
+    }
+
+    /// Records that an attempt has dropped all that it retained. The reservation keeps its size.
     pub(super) fn release_charges(&self) {
         if let Some(mut account) = self.0.as_ref().map(|account| account.lock()) {
-            (account.charged_bytes, account.refusal) = (0, None);
+            (account.charged_bytes, account.refusal) = (account.request_bytes, None);
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pagevec_index::limits::MAX_ROW_ATTRIBUTE_BYTES;
-use pagevec_index::{Filter, ID_FIELD, IdSet, Patch, RowId, WriteRequest};
+use pagevec_index::{Filter, ID_FIELD, IdSet, Patch, RowId, Value, WriteRequest};
 use rustc_hash::FxHashMap;
 
 use super::evaluation::{Evaluation, StableMatches, is_stable, list_conjuncts};
@@ -17,8 +17,11 @@ use crate::state::Head;
 
 /// Bounds the memory of [`ChangedRows`]. No filter follows more changes than this in one swap.
 const MAX_CHANGE_COUNT: usize = 65_536;
-/// Bounds the CPU time of one swap: the sum over its filters of their bytes times the changed rows.
+/// Bounds the CPU time of one swap: the sum over its filters and changed rows of the filter's bytes and of
+/// [`ChangedRow::estimate_compared_bytes`].
 const MAX_COMPARED_BYTES: usize = 1 << 30;
+/// Tokenizing a byte takes about as long as comparing this many.
+const TEXT_BYTE_COST: usize = 128;
 
 /// A live row after the earlier writes.
 struct ChangedRow {
@@ -38,6 +41,28 @@ impl ChangedRow {
     /// Returns whether a filter on the attributes `names` has the result that it has at the base.
     fn keeps_attributes(&self, names: &BTreeSet<&str>) -> bool {
         !self.is_upserted && !names.iter().any(|name| self.knows_attribute(name))
+    }
+
+    /// Returns the work of [`Self::evaluate_filter`] on the values of the row, without that on the filter's own bytes.
+    fn estimate_compared_bytes(&self, filter: &Filter) -> usize {
+        let find_value = |name| self.patch.values.get(name);
+        match filter {
+            Filter::And(children) | Filter::Or(children) => {
+                children.iter().map(|child| self.estimate_compared_bytes(child)).sum()
+            }
+            Filter::Not(child) => self.estimate_compared_bytes(child),
+            // Each further element of an array is compared with the whole operand again.
+            Filter::Compare { attribute, .. } => {
+                match find_value(attribute).map(|value| value.get_elements().len()) {
+                    Some(element_count @ 2..) => (element_count - 1) * filter.get_memory_bytes(),
+                    _ => 0,
+                }
+            }
+            Filter::Text(condition) => {
+                TEXT_BYTE_COST * find_value(&condition.attribute).map_or(0, Value::get_logical_bytes)
+            }
+            Filter::IdIn(_) => 0,
+        }
     }
 
     /// Returns `None` if the result depends on an unknown attribute.
@@ -215,11 +240,10 @@ impl ChangedRows {
         max_count: usize,
         evaluate_row: impl Fn(&ChangedRow) -> Option<bool>,
     ) -> Option<IdSet> {
-        let compared_bytes = self.compared_bytes + self.rows.len() * filter.get_memory_bytes();
-        if compared_bytes > MAX_COMPARED_BYTES {
-            return None;
-        }
-        self.compared_bytes = compared_bytes;
+        let add_bytes = |sum: usize, bytes| Some(sum + bytes).filter(|&sum| sum <= MAX_COMPARED_BYTES);
+        let compared_bytes = add_bytes(self.compared_bytes, self.rows.len() * filter.get_memory_bytes())?;
+        let mut value_bytes = self.rows.values().flatten().map(|row| row.estimate_compared_bytes(filter));
+        self.compared_bytes = value_bytes.try_fold(compared_bytes, add_bytes)?;
         let is_unchanged = |id: &&RowId| !self.rows.contains_key(&create_key(id));
         let mut ids = Vec::from_iter(base_ids.get_ids().iter().filter(is_unchanged).cloned());
         for row in self.rows.values().flatten() {
@@ -264,5 +288,33 @@ impl ChangedRows {
         self.rows.entry(create_key(id)).and_modify(combine_patches).or_insert_with(|| {
             Some(ChangedRow { id: id.clone(), patch: patch.clone(), is_upserted: false, max_attribute_bytes })
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagevec_index::Attributes;
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn filter_is_deferred_if_the_changed_values_are_too_large_to_test() {
+        let text = Value::Text("lien ".repeat(2000));
+        let readers = Value::Array((0..2000).map(Value::Int).collect());
+        let values = Attributes::from_iter([("text", text), ("readers", readers)]);
+        let patch = Arc::new(Patch { values, ..Patch::default() });
+        let is_evaluated = |filter: serde_json::Value| {
+            let mut changed = ChangedRows::default();
+            (0..700).for_each(|id| changed.patch_row(&RowId::Integer(id), &patch, 0));
+            changed
+                .correct_matches(&Filter::from_json(&filter).unwrap(), &IdSet::default(), 0, |_| Some(false))
+                .is_some()
+        };
+        let phrase = json!(["text", "ContainsTokenSequence", "late payment"]);
+        assert!(is_evaluated(phrase.clone()));
+        assert!(!is_evaluated(json!(["Or", vec![phrase; 300]])));
+        assert!(is_evaluated(json!(["readers", "Contains", 7])));
+        assert!(!is_evaluated(json!(["readers", "ContainsAny", Vec::from_iter(0..1000)])));
     }
 }

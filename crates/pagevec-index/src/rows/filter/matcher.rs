@@ -2,22 +2,27 @@
 
 use std::cmp::Ordering;
 
-use super::Filter;
+use super::{Filter, TextEvaluator};
 use crate::rows::{Attributes, RowId, Value};
 
 /// A conformed filter with sorted lists, so that a row costs the logarithm of their length per element.
 #[derive(Debug)]
-pub struct RowMatcher(Filter);
+pub struct RowMatcher {
+    filter: Filter,
+    has_text_conditions: bool,
+}
 
 impl RowMatcher {
     pub fn new(mut filter: Filter) -> Self {
         filter.sort_operands();
-        Self(filter)
+        Self { has_text_conditions: !filter.list_text_conditions().is_empty(), filter }
     }
 
     /// Returns the result of [`Filter::matches`].
     pub fn matches(&self, id: &RowId, attributes: &Attributes) -> bool {
-        self.0.evaluate_row(id, attributes, search_sorted_list)
+        let conditions =
+            if self.has_text_conditions { self.filter.list_text_conditions() } else { Vec::new() };
+        self.filter.evaluate_row(id, attributes, search_sorted_list, &mut TextEvaluator::new(conditions))
     }
 }
 

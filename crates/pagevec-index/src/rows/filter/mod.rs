@@ -12,6 +12,7 @@ mod patched;
 mod required_values;
 mod resolve;
 mod text;
+mod text_evaluator;
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
@@ -27,6 +28,7 @@ pub use patched::RewriteCache;
 pub use resolve::ResolvedFilter;
 pub use text::TextCondition;
 pub(crate) use text::TextMatcher;
+pub(crate) use text_evaluator::TextEvaluator;
 
 use super::{Attributes, ID_FIELD, InvalidInput, RowId, Value, abbreviate_text};
 
@@ -196,17 +198,31 @@ impl Filter {
 
     /// Evaluates the filter on one row. Both must conform to the same schema. For many rows, use a [`RowMatcher`].
     pub fn matches(&self, id: &RowId, attributes: &Attributes) -> bool {
-        self.evaluate_row(id, attributes, <[Value]>::contains)
+        self.evaluate_row(
+            id,
+            attributes,
+            <[Value]>::contains,
+            &mut TextEvaluator::new(self.list_text_conditions()),
+        )
     }
 
-    fn evaluate_row(&self, id: &RowId, attributes: &Attributes, search_list: ListSearch) -> bool {
-        let evaluate_child = |child: &Self| child.evaluate_row(id, attributes, search_list);
+    fn evaluate_row<'a>(
+        &'a self,
+        id: &RowId,
+        attributes: &Attributes,
+        search_list: ListSearch,
+        text_evaluator: &mut TextEvaluator<'a>,
+    ) -> bool {
+        let mut evaluate_child =
+            |child: &'a Self| child.evaluate_row(id, attributes, search_list, text_evaluator);
         match self {
             Self::And(children) => children.iter().all(evaluate_child),
             Self::Or(children) => children.iter().any(evaluate_child),
             Self::Not(child) => !evaluate_child(child),
             Self::IdIn(ids) => ids.contains(id),
-            Self::Text(condition) => condition.matches_value(attributes.get(&condition.attribute)),
+            Self::Text(condition) => {
+                text_evaluator.matches_value(condition, attributes.get(&condition.attribute))
+            }
             Self::Compare { attribute, operator, value } if attribute == ID_FIELD => {
                 compare_values(Some(&id.clone().into()), *operator, value.as_ref(), search_list)
             }

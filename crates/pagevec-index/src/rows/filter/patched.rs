@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
 use super::matcher::search_sorted_list;
-use super::{Filter, IdSet, compare_values};
+use super::{Filter, IdSet, TextEvaluator, compare_values};
 use crate::rows::Patch;
 
 /// A part of a filter that is rewritten separately may add this fraction of the bytes that the whole may.
@@ -131,17 +131,21 @@ impl Filter {
         self.sort_operands();
         // Patches that give every condition the same result share one alternative.
         let (conditions, mut classes, mut results) = (self.list_conditions(), BTreeMap::new(), Vec::new());
+        let mut text_evaluator = TextEvaluator::new(self.list_text_conditions());
         for (ids, patch) in patches {
+            text_evaluator.begin_row();
             results.clear();
-            results.extend(conditions.iter().map(|condition| condition.evaluate_patch(patch)));
+            results.extend(
+                conditions.iter().map(|condition| condition.evaluate_patch(patch, &mut text_evaluator)),
+            );
             match classes.get_mut(&results) {
-                None => _ = classes.insert(results.clone(), (patch, vec![ids])),
-                Some((_, id_sets)) => id_sets.push(ids),
+                None => _ = classes.insert(results.clone(), vec![ids]),
+                Some(id_sets) => id_sets.push(ids),
             }
         }
         let (mut alternatives, mut matching_sets, mut excluded_sets) = (Vec::new(), Vec::new(), Vec::new());
-        for (patch, id_sets) in classes.into_values() {
-            let remainder = self.substitute_patch(patch);
+        for (results, id_sets) in classes {
+            let remainder = self.substitute_results(&mut results.into_iter());
             if remainder == Self::from_constant(true) {
                 matching_sets.extend(id_sets);
                 continue;
@@ -160,21 +164,21 @@ impl Filter {
     }
 
     /// Returns the result of this node, if it compares an attribute that `patch` changes. Its list must be sorted.
-    fn evaluate_patch(&self, patch: &Patch) -> Option<bool> {
+    fn evaluate_patch<'a>(&'a self, patch: &Patch, text_evaluator: &mut TextEvaluator<'a>) -> Option<bool> {
         if let Self::Text(condition) = self {
-            return Some(condition.matches_value(patch.get_change(&condition.attribute)?));
+            return Some(text_evaluator.matches_value(condition, patch.get_change(&condition.attribute)?));
         }
         let Self::Compare { attribute, operator, value } = self else { return None };
         Some(compare_values(patch.get_change(attribute)?, *operator, value.as_ref(), search_sorted_list))
     }
 
-    /// Returns what remains to be tested on a row that has `patch`.
-    fn substitute_patch(&self, patch: &Patch) -> Self {
+    /// Returns what remains to be tested on a row, given the known `results` of [`Self::list_conditions`].
+    fn substitute_results(&self, results: &mut impl Iterator<Item = Option<bool>>) -> Self {
         match self {
             Self::And(children) | Self::Or(children) => {
                 let is_conjunction = matches!(self, Self::And(_));
                 let mut children: Vec<_> =
-                    children.iter().map(|child| child.substitute_patch(patch)).collect();
+                    children.iter().map(|child| child.substitute_results(results)).collect();
                 children.retain(|child| *child != Self::from_constant(is_conjunction));
                 match is_conjunction {
                     _ if children.contains(&Self::from_constant(!is_conjunction)) => {
@@ -184,12 +188,12 @@ impl Filter {
                     false => Self::Or(children),
                 }
             }
-            Self::Not(child) => match child.substitute_patch(patch) {
+            Self::Not(child) => match child.substitute_results(results) {
                 Self::And(children) if children.is_empty() => Self::from_constant(false),
                 Self::Or(children) if children.is_empty() => Self::from_constant(true),
                 child => !child,
             },
-            _ => self.evaluate_patch(patch).map_or_else(|| self.clone(), Self::from_constant),
+            _ => results.next().flatten().map_or_else(|| self.clone(), Self::from_constant),
         }
     }
 }

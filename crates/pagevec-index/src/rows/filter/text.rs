@@ -108,7 +108,11 @@ impl TextCondition {
             "IGlob" | "NotIGlob" => TextOperator::Pattern(PatternSyntax::CaseInsensitiveGlob),
             _ => TextOperator::Pattern(PatternSyntax::Regex),
         };
-        let filter = Filter::Text(Self::new(attribute, operator, operand)?.into());
+        let condition = Self::new(attribute, operator, operand)?;
+        if let TextOperator::Pattern(syntax) = operator {
+            Pattern::check_compile_time(syntax, &condition.operand)?;
+        }
+        let filter = Filter::Text(condition.into());
         Ok(if operator_name.starts_with("Not") { !filter } else { filter })
     }
 
@@ -167,7 +171,9 @@ impl TextCondition {
         };
         let is_backfilled = index.subtract(options.backfilled).is_empty();
         if self.index != index || self.is_backfilled != is_backfilled {
-            *self = Arc::new(Self { index, is_backfilled, matcher: OnceLock::new(), ..Self::clone(self) });
+            // A pattern does not depend on the schema.
+            let matcher = if self.is_pattern() { self.matcher.clone() } else { OnceLock::new() };
+            *self = Arc::new(Self { index, is_backfilled, matcher, ..Self::clone(self) });
         }
         match self.get_matcher()? {
             TextMatcher::Tokens(query) => Ok(query.check_exactness()?),
@@ -198,20 +204,36 @@ impl TextCondition {
 
     /// Compiles the operand at the first call. That cannot fail for a conformed condition.
     pub(crate) fn get_matcher(&self) -> Result<&TextMatcher, InvalidText> {
-        let compile_operand = || match self.operator {
+        self.matcher.get_or_init(|| self.compile_operand()).as_deref().map_err(Clone::clone)
+    }
+
+    /// Like [`Self::get_matcher`], but the condition does not retain a matcher that this call compiles.
+    pub(crate) fn create_temporary_matcher(&self) -> Result<Arc<TextMatcher>, InvalidText> {
+        self.matcher.get().cloned().unwrap_or_else(|| self.compile_operand())
+    }
+
+    fn compile_operand(&self) -> Result<Arc<TextMatcher>, InvalidText> {
+        let (options, operand) = (self.index.tokens.unwrap_or_default(), &self.operand);
+        Ok(Arc::new(match self.operator {
             TextOperator::Tokens(operator) => {
-                TokenQuery::new(self.index.tokens.unwrap_or_default(), operator, &self.operand)
-                    .map(TextMatcher::Tokens)
+                TextMatcher::Tokens(TokenQuery::new(options, operator, operand)?)
             }
             TextOperator::Bm25 { last_as_prefix } => {
-                TokenQuery::for_ranking(self.index.tokens.unwrap_or_default(), last_as_prefix, &self.operand)
-                    .map(TextMatcher::Tokens)
+                TextMatcher::Tokens(TokenQuery::for_ranking(options, last_as_prefix, operand)?)
             }
             TextOperator::Pattern(syntax) => {
-                Pattern::new(syntax, &self.operand, self.has_class_escapes).map(TextMatcher::Pattern)
+                TextMatcher::Pattern(Pattern::new(syntax, operand, self.has_class_escapes)?)
             }
-        };
-        self.matcher.get_or_init(|| compile_operand().map(Arc::new)).as_deref().map_err(Clone::clone)
+        }))
+    }
+
+    /// Compiles a pattern, which can take long, and returns its memory. An invalid one fails when it is conformed.
+    pub fn compile_pattern(&self) -> usize {
+        if let Ok(TextMatcher::Pattern(pattern)) = self.get_matcher() {
+            pattern.get_memory_bytes()
+        } else {
+            0
+        }
     }
 
     /// Evaluates the conformed condition on the `value` of its attribute.
@@ -261,6 +283,22 @@ impl Filter {
     /// Returns whether the evaluation loads strings.
     pub fn has_pattern(&self) -> bool {
         self.list_text_conditions().into_iter().any(TextCondition::is_pattern)
+    }
+
+    /// Gives the filter its own copy of each pattern condition, so that the compiled pattern is dropped with it, and
+    /// returns those copies.
+    pub fn detach_patterns(&mut self) -> Vec<Arc<TextCondition>> {
+        match self {
+            Self::And(children) | Self::Or(children) => {
+                children.iter_mut().flat_map(Self::detach_patterns).collect()
+            }
+            Self::Not(child) => child.detach_patterns(),
+            Self::Text(condition) if condition.is_pattern() => {
+                *condition = Arc::new(TextCondition::clone(condition));
+                vec![condition.clone()]
+            }
+            Self::Text(_) | Self::Compare { .. } | Self::IdIn(_) => Vec::new(),
+        }
     }
 
     /// Returns whether a glob has a backslash, which release 0.3.0 can read differently.

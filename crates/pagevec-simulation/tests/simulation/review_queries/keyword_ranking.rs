@@ -214,3 +214,16 @@ async fn words_without_a_token_score_nothing_and_invalid_clauses_are_refused() {
         assert!(error.code == ErrorCode::InvalidInput && error.message.contains(expected), "{error}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn compiled_patterns_are_charged_to_the_query() {
+    let schema = SchemaUpdate::from_json(&json!({"text": {"type": "string", "regex": true}})).unwrap();
+    let archive = Archive::start_with_schema(create_scored_rows(10), schema, configure_small_pool).await;
+    let count_matches = async |pattern: &str| {
+        let filter = Filter::from_json(&json!(["Or", vec![json!(["text", "Regex", pattern]); 4]])).ok();
+        read_with_quota(&archive.nodes[0], &[ReadRequest::Count(filter)]).await
+    };
+    count_matches("lien").await.unwrap();
+    let error = count_matches(r"\w{20}-1").await.unwrap_err();
+    assert!(error.message.contains("memory"), "{error}");
+}
