@@ -1,9 +1,13 @@
 //! The error type of every node operation, shaped by what the caller should do next.
 
+mod cancellation;
+
 use std::panic::AssertUnwindSafe;
 
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
+
+pub use self::cancellation::{CancellationFlag, unwind_if_cancelled};
 
 /// The result of a node operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;

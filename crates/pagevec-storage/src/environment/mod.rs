@@ -9,6 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use pagevec_error::CancellationFlag;
 use rand::Rng;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
@@ -167,20 +168,22 @@ impl Environment {
         }
     }
 
-    /// Runs latency-sensitive `work` off the I/O threads. It is skipped if the future is dropped first.
+    /// Runs latency-sensitive `work` off the I/O threads. If the future is dropped, `work` is skipped, or ends at its
+    /// next [`pagevec_error::unwind_if_cancelled`].
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         match &*self.0 {
-            Kind::System { foreground, .. } => run_on_pool(foreground, work).await,
+            Kind::System { foreground, .. } => run_cancellable(foreground, work).await,
             #[cfg(feature = "test-support")]
             Kind::Simulated(simulated) => simulated.cpu.run_work(work).await,
         }
     }
 
-    /// Runs the `work` of an expensive query on its own low-priority pool.
+    /// Runs the `work` of an expensive query on its own low-priority pool. It is cancelled like that of
+    /// [`Self::compute`].
     pub async fn compute_heavy<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.count_event_if(true, "computation on the heavy pool");
         match &*self.0 {
-            Kind::System { heavy, .. } => run_on_pool(heavy, work).await,
+            Kind::System { heavy, .. } => run_cancellable(heavy, work).await,
             #[cfg(feature = "test-support")]
             Kind::Simulated(simulated) => simulated.cpu.run_work(work).await,
         }
@@ -232,6 +235,22 @@ impl Environment {
     }
 }
 
+/// Like [`run_on_pool`], but dropping the future also cancels `work` while it runs.
+async fn run_cancellable<T: Send + 'static>(
+    pool: &ThreadPool,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    struct CancelOnDrop(CancellationFlag);
+    impl Drop for CancelOnDrop {
+        fn drop(&mut self) {
+            self.0.cancel_computation();
+        }
+    }
+    let flag = CancellationFlag::default();
+    let _guard = CancelOnDrop(flag.clone());
+    run_on_pool(pool, move || flag.run_cancellable(work)).await
+}
+
 /// Runs `work` on `pool`. A panic continues in the calling task, because rayon would abort the process.
 async fn run_on_pool<T: Send + 'static>(pool: &ThreadPool, work: impl FnOnce() -> T + Send + 'static) -> T {
     let (sender, receiver) = tokio::sync::oneshot::channel();
@@ -264,6 +283,29 @@ mod tests {
         let heavy = environment.compute_heavy(move || receiver.recv());
         let (received, _) = tokio::join!(heavy, environment.compute(move || sender.send(7)));
         assert_eq!(received, Ok(7));
+    }
+
+    #[tokio::test]
+    async fn dropped_computation_stops_without_a_result() {
+        let environment = Environment::system(1);
+        let cached_result = Arc::new(std::sync::OnceLock::new());
+        let (start_sender, start_receiver) = tokio::sync::oneshot::channel();
+        let (drop_sender, drop_receiver) = std::sync::mpsc::channel::<()>();
+        let result = cached_result.clone();
+        let work = environment.compute_heavy(move || {
+            result.get_or_init(|| {
+                start_sender.send(()).unwrap();
+                drop_receiver.recv().unwrap_err();
+                pagevec_error::unwind_if_cancelled();
+            });
+        });
+        tokio::select! {
+            () = work => panic!("the work waits for drop_sender"),
+            _ = start_receiver => {}
+        }
+        drop(drop_sender);
+        environment.compute_heavy(pagevec_error::unwind_if_cancelled).await;
+        assert_eq!(cached_result.get(), None);
     }
 
     #[tokio::test]
