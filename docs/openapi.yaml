@@ -705,7 +705,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, description: "One of the fields begin, begin_step, add_snapshot and finish"}
+            schema: {type: object, description: "One of the fields begin, begin_step, add_receipts, add_snapshot and finish"}
       responses:
         "200":
           description: The same as getBackupStatus, after the request

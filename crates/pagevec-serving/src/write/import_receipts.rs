@@ -11,11 +11,15 @@ use pagevec_index::ContentDigest;
 use serde::{Deserialize, Serialize};
 
 use super::operation::{Control, Operation};
+use super::restore::RestoreChange;
 use crate::artifacts::Artifacts;
 use crate::state::{Head, find_import};
 
 /// A commit merges the archives of ended imports once there are this many.
 pub(super) const MAX_SETTLED_ARCHIVE_COUNT: usize = 8;
+
+/// That of a digest and its receipt, with room for the other fields of a request.
+const MAX_RECEIPT_JSON_BYTES: usize = 128;
 
 type ReceiptTable = BTreeMap<ContentDigest, ImportReceipt>;
 
@@ -108,6 +112,18 @@ pub struct BackupReceipts {
 }
 
 impl BackupReceipts {
+    /// Returns only the receipt that matches any content.
+    pub fn omit_digests(&self) -> Self {
+        Self { table: ReceiptTable::new(), ..*self }
+    }
+
+    /// Divides the receipts of digests into parts of at most `max_bytes` of JSON.
+    pub fn split_by_bytes(&self, max_bytes: usize) -> Vec<Self> {
+        let entries = Vec::from_iter(self.table.clone());
+        let chunks = entries.chunks((max_bytes / MAX_RECEIPT_JSON_BYTES).max(1));
+        chunks.map(|chunk| Self { table: chunk.iter().copied().collect(), ..*self }).collect()
+    }
+
     /// Reads the receipts that a restore of `pinned` must have.
     pub(crate) async fn read_archives(artifacts: &Artifacts, pinned: &Head) -> Result<Self> {
         let mut head = Head::default();
@@ -137,6 +153,11 @@ impl ReceiptUpdate {
     ) -> Result<Option<Self>> {
         if base.restore.is_some() {
             let Operation::Control(Control::Restore(change)) = operation else { return Ok(None) };
+            if let RestoreChange::AddReceipts { receipts, .. } = change {
+                let mut table = StoredReceipts::read_archives(artifacts, base).await?.settled;
+                table.extend(&receipts.table);
+                return Ok(Some(Self::from_backup(artifacts, base, &BackupReceipts { table, ..*receipts })));
+            }
             return Ok(change
                 .find_new_receipts(base)
                 .map(|receipts| Self::from_backup(artifacts, base, receipts)));

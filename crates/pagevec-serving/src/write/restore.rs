@@ -39,6 +39,8 @@ pub enum RestoreChange {
     Begin { backup_checksum: u64, backup_version: u64, origin_time_ms: u64, undoes_deletion: bool },
     /// Discards the rows of the previous step, and opens an import.
     BeginStep { restore_id: u64, step_index: u32, declaration: SchemaUpdate, receipts: BackupReceipts },
+    /// Adds to the receipts of a step those that one request cannot hold.
+    AddReceipts { restore_id: u64, step_index: u32, receipts: BackupReceipts },
     /// Pins the published rows of a step.
     AddSnapshot { restore_id: u64, step_index: u32, snapshot: BackupSnapshot, erased_version: Option<u64> },
     /// Opens the namespace to clients, with the published rows of a step.
@@ -87,6 +89,12 @@ impl RestoreChange {
                 begin_import(head, import, now_ms, limits)?;
                 let step = Some(RestoreStep { index: step_index, import_id: head.version });
                 head.restore = Some(RestoreProgress { step, ..progress });
+            }
+            Self::AddReceipts { restore_id, step_index, .. } => {
+                find_restore(name, head, restore_id)?;
+                if !has_begun_step(head, step_index) {
+                    return Err(create_conflict(name, &format!("is not at step {step_index}")));
+                }
             }
             Self::AddSnapshot { restore_id, step_index, ref snapshot, erased_version } => {
                 check_published_step(name, head, restore_id, step_index)?;

@@ -231,6 +231,17 @@ pub async fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
         index.failures.insert(name.clone(), failure);
         errors.push((name, error));
     }
+    // The cluster may be the empty replacement of a lost one, whose restore must still name these namespaces.
+    for (name, failure) in previous_index.failures.iter().filter(|_| !errors.is_empty()) {
+        if !previous_index.namespaces.contains_key(name) && !index.namespaces.contains_key(name) {
+            let failure = FailureRecord {
+                message: failure.message.clone(),
+                pending_packs: BTreeSet::new(),
+                ..*failure
+            };
+            index.failures.entry(name.clone()).or_insert(failure);
+        }
+    }
     run_until_stopped(context.stop_signal.clone(), async {
         write_with_eviction(directory, &index, async || catalog.commit_index(directory, &index).await)
             .await?;

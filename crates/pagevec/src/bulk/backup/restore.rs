@@ -209,7 +209,7 @@ impl NamespaceRestore<'_> {
     ) -> anyhow::Result<()> {
         let schema = version.schema.parse_schema()?;
         let declaration = schema.clone().into();
-        let receipts = version.metadata.receipts.clone();
+        let receipts = version.metadata.receipts.omit_digests();
         let begin = RestoreChange::BeginStep { restore_id, step_index, declaration, receipts };
         let progress = self.advance_restore(begin).await?;
         let step = progress.step.filter(|step| progress.id == restore_id && step.index == step_index);
@@ -222,7 +222,10 @@ impl NamespaceRestore<'_> {
             MAX_PART_BYTES,
         )
         .await;
-        if let ImportState::Uploading { parts: stored_parts, .. } = job.get_state().await? {
+        if let ImportState::Uploading { parts: stored_parts, max_part_bytes } = job.get_state().await? {
+            for receipts in version.metadata.receipts.split_by_bytes(max_part_bytes) {
+                self.advance_restore(RestoreChange::AddReceipts { restore_id, step_index, receipts }).await?;
+            }
             let get_pack = |name: &String| self.record.packs[name];
             let reads = futures::stream::iter(&version.rows).map(async |(name, positions)| {
                 let pack = get_pack(name);

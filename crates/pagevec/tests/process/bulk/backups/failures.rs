@@ -26,6 +26,24 @@ async fn the_largest_schema_is_restored() {
 }
 
 #[tokio::test]
+async fn receipts_beyond_the_body_limit_are_restored() {
+    let (source, directory) = (Deployment::start_empty().await, create_directory());
+    let digests = Vec::from_iter((1..=2000).map(|digest: u128| format!("{digest:032x}")));
+    let path = source.upload_import("docs", create_rows(0..1)).await;
+    let commit = json!({"part_count": 1, "content_digests": digests});
+    source.send_request(Method::POST, &format!("{path}/commit"), commit).await;
+    source.wait_for_import(&path).await;
+    run_backup(&source, &directory).await;
+    let store = start_store();
+    let target = Deployment { node: Node::start(&store, &["--max-body-size", "100KiB"]).await, store };
+    expect_success(&mut target.create_command("restore", &directory)).await;
+    let (path, body) = ("/v1/namespaces/docs/imports/receipts", json!({"content_digests": digests}));
+    let expected = source.send_request(Method::POST, path, body.clone()).await["receipts"].take();
+    assert!(expected.as_array().unwrap().iter().all(Json::is_object));
+    assert!(target.send_request(Method::POST, path, body).await["receipts"] == expected);
+}
+
+#[tokio::test]
 async fn a_restore_names_the_time_and_the_failure_of_each_namespace() {
     let (source, directory) = (Deployment::start_query_node(start_store()).await, create_directory());
     let format_current_time = || humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
@@ -40,6 +58,7 @@ async fn a_restore_names_the_time_and_the_failure_of_each_namespace() {
     expect_failure(&mut create_failing_backup(&source, &directory).await).await;
 
     let target = Deployment::start_empty().await;
+    expect_failure(&mut target.create_command("backup", &directory)).await;
     let output = target.create_command("restore", &directory).output().await.unwrap();
     let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
     let times =
