@@ -48,8 +48,8 @@ pub struct Recovery {
 
 /// What a recovery does to the imports of its head. It restarts the build of every other committed one.
 pub struct ImportRecovery {
-    /// The imports that lack an object.
-    pub incomplete_ids: Vec<u64>,
+    /// The imports that lack an object, or that a discarded version has ended without a publication.
+    pub removed_ids: Vec<u64>,
     /// The epochs of the stored artifacts.
     pub stored_epochs: FxHashSet<u64>,
     /// The last version that is kept, if later ones may be discarded.
@@ -262,6 +262,10 @@ where
             losses.push(RecoveryError::IncompleteImport { import_id, key });
         }
     }
+    // An older head can have an import that was cancelled or refused later.
+    let has_ended = |id| source.find_job(id).is_none() && source.find_import_version(id).is_none();
+    let import_ids = head.jobs.iter().filter(|job| matches!(job.kind, JobKind::Import(_))).map(|job| job.id);
+    let removed_ids = import_ids.filter(|&id| has_ended(id)).chain(incomplete_ids).collect();
     let mut released_pins = Vec::new();
     for job in head.jobs.clone() {
         if let Some(pin) = job.get_pin()
@@ -313,7 +317,7 @@ where
     };
     let cancelled_import_ids = recover_imports(
         &mut head,
-        ImportRecovery { incomplete_ids, stored_epochs: objects.list_epochs(), last_kept_version, time_ms },
+        ImportRecovery { removed_ids, stored_epochs: objects.list_epochs(), last_kept_version, time_ms },
     );
     let lost_snapshots = head.lost_snapshots.clone();
     let content = (Arc::new(head), receipts);

@@ -191,7 +191,7 @@ pub(crate) fn recover_imports(head: &mut Head, recovery: ImportRecovery) -> Vec<
             // The version that has extended its schema for a stored part leaves no object, so it can be lost unnoticed.
             None => recovery.last_kept_version.is_some() || recovery.stored_epochs.contains(&job.id),
         };
-        if is_discarded || recovery.incomplete_ids.contains(&job.id) {
+        if is_discarded || recovery.removed_ids.contains(&job.id) {
             cancelled_ids.push(job.id);
         } else if let Some(commit) = &mut import.commit {
             commit.recovery_version = head.version;

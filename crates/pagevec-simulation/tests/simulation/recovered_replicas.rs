@@ -9,7 +9,7 @@ use pagevec_catalog::{
 use pagevec_index::WriteRequest;
 use pagevec_node::{ErrorCode, ImportStatus, Result, WriteIdentity};
 use pagevec_serving::state::{Head, HeadContent};
-use pagevec_simulation::{Topology, run_scenario};
+use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 use tokio::time::sleep;
 
 use super::import_order::{ROWS_PART, block_reads, upload_import};
@@ -187,6 +187,29 @@ fn recovery_cancels_an_upload_whose_schema_can_lack_the_attributes_of_a_part() {
             simulation.replace_object(&key, bytes);
         }
         assert_eq!(simulation.recover_head(NAME, false).await.unwrap().cancelled_import_ids, [job_id]);
+    });
+}
+
+#[test]
+fn recovery_from_an_older_head_revives_no_cancelled_import() {
+    run_scenario(Topology::default(), async |simulation| {
+        let is_deletion = |_, access, _: &str| access == Access::Delete;
+        let failing_requests = Some((is_deletion as _, Duration::from_millis(30)));
+        index_rows(&simulation, 0, 0..100).await;
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        let job_id =
+            upload_import(&simulation, &[&simulation.generate_upserts(SHAPE, 100..110).upserts]).await;
+        let _blocked_reads = block_reads(&simulation, job_id, ROWS_PART);
+        simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+        upsert_rows(&simulation, 0, 200..201).await;
+        simulation.wait_until("the log is flushed", || simulation.get_head(NAME).log.is_empty()).await;
+        sleep(Duration::from_secs(1)).await;
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        simulation.cancel_job(0, NAME, job_id).await.unwrap();
+        simulation.disable_model();
+        let manifest_id = simulation.get_head(NAME).get_manifest_id().unwrap();
+        simulation.replace_object(&format_part_key(NAME, manifest_id, 0), None);
+        assert_eq!(simulation.recover_head(NAME, true).await.unwrap().cancelled_import_ids, [job_id]);
     });
 }
 
