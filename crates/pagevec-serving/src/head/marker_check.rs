@@ -1,10 +1,12 @@
 //! Detecting a rollback of both the head and its copy, from the version in the marker.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use futures::future::{Either, select};
-use pagevec_catalog::StoredMarker;
+use futures::FutureExt;
+use futures::future::{Either, MaybeDone, maybe_done, ready, select};
+use pagevec_catalog::{StoredMarker, find_artifact_version};
 use pagevec_error::Result;
 use pagevec_storage::StoreError;
 use tokio::time::timeout;
@@ -43,7 +45,7 @@ impl HeadReader {
     }
 
     /// Reads the committed head, and after a gap in those reads also the marker. If the marker does not answer, the
-    /// head and its copy suffice, and a late answer counts for the next read.
+    /// head and its copy suffice unless the bucket has an artifact of a later version. A late answer counts for the next read.
     pub(super) async fn read_head_and_marker(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
@@ -55,32 +57,44 @@ impl HeadReader {
         }
         let read_marker = Box::pin({
             let (reader, namespace) = (self.clone(), namespace.clone());
-            async move { reader.observe_marker(&namespace).await.map_or(0, |marker| marker.get_version()) }
+            async move { reader.observe_marker(&namespace).await.map(|marker| marker.get_version()) }
         });
-        let (read, marker_version) = match select(read_head, read_marker).await {
-            Either::Left((read, mut read_marker)) => {
-                let (read, result) = (read?, timeout(SECOND_OBJECT_TIMEOUT, &mut read_marker).await);
-                if result.is_err() && !namespace.get_state::<BackgroundRead>().0.swap(true, Ordering::SeqCst)
-                {
-                    let namespace = namespace.clone();
-                    self.cluster.spawn(async move {
-                        read_marker.await;
-                        namespace.get_state::<BackgroundRead>().0.store(false, Ordering::SeqCst);
-                    });
-                }
-                (read, result.unwrap_or(0))
-            }
-            Either::Right((marker_version, read_head)) => (read_head.await?, marker_version),
+        let (read, read_marker) = match select(read_head, read_marker).await {
+            Either::Left((read, read_marker)) => (read?, read_marker.left_future()),
+            Either::Right((result, read_head)) => (read_head.await?, ready(result).right_future()),
         };
         let version = match &read {
             HeadRead::Pair(pair) => pair.get_newest_head().version,
             HeadRead::Single(head) => head.version,
         };
+        let mut read_marker = maybe_done(read_marker);
+        timeout(SECOND_OBJECT_TIMEOUT, &mut read_marker).await.ok();
+        if !matches!(read_marker, MaybeDone::Done(Ok(_)))
+            && self.is_last_proposed_version(namespace, version).await
+        {
+            if !namespace.get_state::<BackgroundRead>().0.swap(true, Ordering::SeqCst) {
+                let namespace = namespace.clone();
+                self.cluster.spawn(async move {
+                    read_marker.await;
+                    namespace.get_state::<BackgroundRead>().0.store(false, Ordering::SeqCst);
+                });
+            }
+            return Ok(read);
+        }
+        (&mut read_marker).await;
+        let marker_version = Pin::new(&mut read_marker).take_output().expect("the read has ended")?;
         // The marker may be of a version that was committed after the reads of both objects.
         if marker_version > version {
             Box::pin(self.guard.read_committed_head(namespace)).await
         } else {
             Ok(read)
         }
+    }
+
+    /// Returns whether a listing shows that no artifact has an epoch above `version`.
+    async fn is_last_proposed_version(&self, namespace: &Namespace, version: u64) -> bool {
+        // An artifact proves the version before its epoch.
+        let listing = find_artifact_version(&self.store, &namespace.name, version.saturating_sub(1)).await;
+        listing.is_ok_and(|proven_version| proven_version < version.max(1))
     }
 }

@@ -416,7 +416,6 @@ fn slow_marker_reveals_a_rollback_once_it_has_answered() {
 }
 
 #[test]
-#[should_panic(expected = "a query serves the rolled-back head")]
 fn slow_marker_reveals_a_rollback_to_the_first_query() {
     check_rollback_with_slow_marker(0);
 }
