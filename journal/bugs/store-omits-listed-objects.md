@@ -15,4 +15,4 @@ so each request gets the same answer as from a bucket without the upload, where 
 **Cost.** One more listing of each directory of a transfer. 32 PUTs and their deletion for each purge and each listing at the erasure deadline.
 
 **Test.** `one_listing_that_omits_a_directory_does_not_truncate_an_import`, `a_purge_deletes_a_flushed_log_object_that_listings_omit`,
-`a_purge_waits_while_the_listings_of_a_directory_are_empty`. `a_purge_deletes_an_uncommitted_upload_that_listings_omit` is expected to fail.
+`a_purge_waits_while_the_listings_of_a_directory_are_empty`. `a_purge_deletes_an_uncommitted_upload_that_listings_omit` and `an_import_has_the_file_that_every_listing_omits_or_fails` are expected to fail.

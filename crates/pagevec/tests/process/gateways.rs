@@ -366,6 +366,27 @@ async fn one_listing_that_omits_a_directory_does_not_truncate_an_import() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the import has omitted a file")]
+async fn an_import_has_the_file_that_every_listing_omits_or_fails() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    for name in ["first", "second"] {
+        put_input_file(&store.get_endpoint(), &format!("{name}/rows.jsonl")).await;
+    }
+    let endpoint = start_store_proxy(&store, |request| async move {
+        match request.target.contains("list-type") {
+            true => omit_listed_keys(&request, "second").await,
+            false => request.forward_to_store().await,
+        }
+    })
+    .await;
+    if create_import(&node, &endpoint, "").output().await.unwrap().status.success() {
+        let body = node.api.count_rows("docs").await.expect_success();
+        assert_eq!(body["aggregations"]["count"], 2, "the import has omitted a file");
+    }
+}
+
+#[tokio::test]
 async fn a_purge_deletes_a_flushed_log_object_that_listings_omit() {
     purge_unlisted_object(false, None).await;
 }
