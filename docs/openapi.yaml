@@ -605,7 +605,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - name: version
           in: query
-          description: The index_version of the snapshot. Required without an Idempotency-Key. Another version gets 409
+          description: The index_version of the snapshot. Required without an Idempotency-Key, and after 128 releases without it. Another version gets 409
           schema: {type: integer, minimum: 0}
       summary: Release a snapshot
       x-access: admin

@@ -174,11 +174,14 @@ impl RetentionService {
         pinned_version: Option<u64>,
         identity: Option<WriteIdentity>,
     ) -> Result<u64> {
-        let change =
-            RetentionChange::ReleaseSnapshot { snapshot_name: snapshot_name.to_owned(), pinned_version };
-        let result = self.commit_client.commit_keyed_control(name, change, identity).await;
         let unversioned_identity =
             identity.filter(|identity| identity.key_hash.is_some() && pinned_version.is_none());
+        let change = RetentionChange::ReleaseSnapshot {
+            snapshot_name: snapshot_name.to_owned(),
+            pinned_version,
+            unversioned_key_hash: unversioned_identity.and_then(|identity| identity.key_hash),
+        };
+        let result = self.commit_client.commit_keyed_control(name, change, identity).await;
         match (result, unversioned_identity) {
             (Err(error), Some(identity)) if error.code == ErrorCode::SnapshotNotFound => {
                 self.record_refused_release(name, identity).await?.ok_or(error)

@@ -4,6 +4,7 @@ mod ambiguous_attempts;
 mod copies;
 mod imports;
 mod key_capacity;
+mod release_keys;
 
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};

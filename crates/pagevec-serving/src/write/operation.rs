@@ -459,7 +459,7 @@ mod tests {
     use super::*;
     use crate::write::import_receipts::MAX_SETTLED_ARCHIVE_COUNT;
     use crate::write::retention::{
-        MAX_DELETION_SNAPSHOT_COUNT, MAX_SNAPSHOT_COUNT, MAX_SNAPSHOT_NAME_LENGTH,
+        MAX_DELETION_SNAPSHOT_COUNT, MAX_RELEASE_KEY_COUNT, MAX_SNAPSHOT_COUNT, MAX_SNAPSHOT_NAME_LENGTH,
     };
 
     #[test]
@@ -572,6 +572,7 @@ mod tests {
             archive.retry_filter = Some([u64::MAX; 4]);
             (archive.retry_version, archive.has_keys) = (version, Some(false));
         }
+        head.unversioned_release_keys = vec![u64::MAX; MAX_RELEASE_KEY_COUNT];
         let byte_count = pagevec_storage::seal("", &(head, receipts)).len();
         assert!(byte_count + MAX_JOB_BYTES <= 256 << 10, "the head has {byte_count} bytes without jobs");
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagevec_catalog::{Job, LostSnapshot, Pin, Publication, PublicationKind};
+use pagevec_catalog::{HISTORY_FEATURE, Job, LostSnapshot, Pin, Publication, PublicationKind};
 use pagevec_error::{Error, ErrorCode, Result};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,7 @@ pub const DELETION_SNAPSHOT_PREFIX: &str = "deleted-";
 pub const MAX_SNAPSHOT_NAME_LENGTH: usize = 64;
 pub(super) const MAX_SNAPSHOT_COUNT: usize = 64;
 pub(super) const MAX_DELETION_SNAPSHOT_COUNT: usize = 16;
+pub(super) const MAX_RELEASE_KEY_COUNT: usize = 128;
 /// A deletion within this time after another one can be its repetition, whatever the lifetime of the snapshot.
 const REPEATED_DELETION_WINDOW_MS: u64 = 24 * 3_600_000;
 
@@ -37,6 +38,8 @@ pub enum RetentionChange {
     ReleaseSnapshot {
         snapshot_name: String,
         pinned_version: Option<u64>,
+        /// The hash of the idempotency key of a release without `pinned_version`.
+        unversioned_key_hash: Option<u64>,
     },
     RestoreSnapshot {
         snapshot_name: String,
@@ -72,7 +75,7 @@ impl RetentionChange {
             Self::CreateSnapshot { snapshot_name } => {
                 create_snapshot(name, head, Pin::new(head.version - 1, Some(snapshot_name.clone()), now_ms))?;
             }
-            Self::ReleaseSnapshot { snapshot_name, pinned_version } => {
+            Self::ReleaseSnapshot { snapshot_name, pinned_version, unversioned_key_hash } => {
                 let (job_id, snapshot_version) = match find_lost_snapshot(head, snapshot_name) {
                     Some(lost) => (None, lost.original_version),
                     None => {
@@ -87,6 +90,7 @@ impl RetentionChange {
                     );
                     return Err(Error::new(ErrorCode::Conflict, message));
                 }
+                unversioned_key_hash.map_or(Ok(()), |key_hash| record_release_key(name, head, key_hash))?;
                 head.jobs.retain(|job| Some(job.id) != job_id);
                 head.lost_snapshots.retain(|lost| lost.name != *snapshot_name);
             }
@@ -134,6 +138,25 @@ fn list_permanent_names(head: &Head) -> Vec<&str> {
         .collect()
 }
 
+/// Keeps the key beyond its idempotency record, so that no repetition releases a later snapshot of the same name.
+fn record_release_key(name: &str, head: &mut Head, key_hash: u64) -> Result<()> {
+    if head.unversioned_release_keys.contains(&key_hash) {
+        let message = "a release with this Idempotency-Key has already released an earlier snapshot; to release \
+                       this one, send its index_version as ?version=";
+        return Err(Error::new(ErrorCode::Conflict, message));
+    }
+    if head.unversioned_release_keys.len() >= MAX_RELEASE_KEY_COUNT {
+        let message = format!(
+            "namespace {name:?} has reached the limit of {MAX_RELEASE_KEY_COUNT} releases without a version; send the \
+             snapshot's index_version as ?version="
+        );
+        return Err(Error::new(ErrorCode::InvalidInput, message));
+    }
+    head.features.writer.insert(HISTORY_FEATURE.to_owned());
+    head.unversioned_release_keys.push(key_hash);
+    Ok(())
+}
+
 fn find_lost_snapshot<'a>(head: &'a Head, snapshot_name: &str) -> Option<&'a LostSnapshot> {
     head.lost_snapshots.iter().find(|lost| lost.name == snapshot_name)
 }
@@ -168,6 +191,7 @@ fn delete_namespace(name: &str, head: &mut Head, now_ms: u64) -> Result<()> {
         );
         return Err(Error::new(ErrorCode::Conflict, message));
     }
+    let history_feature = head.features.writer.take(HISTORY_FEATURE);
     *head = Head {
         version: head.version,
         jobs: head.list_snapshots().map(|(_, job, _)| job.clone()).collect(),
@@ -180,8 +204,10 @@ fn delete_namespace(name: &str, head: &mut Head, now_ms: u64) -> Result<()> {
         skipped_versions: head.skipped_versions.clone(),
         discarded_versions: head.discarded_versions.clone(),
         backup_marks: head.backup_marks.clone(),
+        unversioned_release_keys: head.unversioned_release_keys.clone(),
         ..Head::default()
     };
+    head.features.writer.extend(history_feature);
     Ok(())
 }
 

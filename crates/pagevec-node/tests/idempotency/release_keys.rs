@@ -1,0 +1,42 @@
+//! The keys of releases without a version outlive their idempotency records.
+
+use super::*;
+
+async fn send_release(deployment: &Deployment, key: u64, version: Option<u64>) -> Result<u64, ErrorCode> {
+    let identity = Some(deployment.create_identity(Some(key), 0, false));
+    let release = deployment.node.get_retention_service().release_snapshot(NAME, "hold", version, identity);
+    release.await.map_err(|error| error.code)
+}
+
+async fn create_hold(deployment: &Deployment) -> u64 {
+    deployment.node.write(&SCOPE, create_upsert(0..1, 1.0)).await.unwrap();
+    deployment.node.get_retention_service().create_snapshot(NAME, "hold", None).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_that_is_repeated_after_its_record_has_expired_keeps_a_new_snapshot() {
+    let deployment = Deployment::start().await;
+    create_hold(&deployment).await;
+    let version = send_release(&deployment, 1, None).await.unwrap();
+    deployment.node.get_retention_service().delete_namespace(NAME, None).await.unwrap();
+    create_hold(&deployment).await;
+    assert_eq!(send_release(&deployment, 1, None).await, Ok(version));
+
+    // The record moves to an archive, which expires.
+    deployment.send_unrelated_writes(10..20).await;
+    sleep(LIMITS.retention + MAINTENANCE_DURATION).await;
+    deployment.send_unrelated_writes(20..21).await;
+    assert_eq!(send_release(&deployment, 1, None).await, Err(ErrorCode::Conflict));
+    send_release(&deployment, 2, None).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_needs_its_version_once_the_head_has_its_limit_of_keys() {
+    let mut deployment = Deployment::start().await;
+    create_hold(&deployment).await;
+    deployment.edit_head(|head| head.unversioned_release_keys = Vec::from_iter(1000..1127)).await;
+    send_release(&deployment, 1, None).await.unwrap();
+    let version = create_hold(&deployment).await;
+    assert_eq!(send_release(&deployment, 2, None).await, Err(ErrorCode::InvalidInput));
+    send_release(&deployment, 2, Some(version)).await.unwrap();
+}
