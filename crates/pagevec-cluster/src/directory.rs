@@ -20,25 +20,42 @@ const FORMAT_VERSION: u8 = 2;
 /// The number of successive listings without a new heartbeat after which a node expires.
 pub const EXPIRY_LISTING_COUNT: u32 = 4;
 
-/// The key holds the whole record, with a format version and a checksum, so that one LIST describes
-/// every node.
-fn format_heartbeat_key(directory: &str, member: &Member, key_number: u64) -> String {
-    let record = (FORMAT_VERSION, member, key_number);
-    format_record_key(directory, &postcard::to_allocvec(&record).expect("a member is serializable"))
-}
-
 pub fn format_record_key(directory: &str, record: &[u8]) -> String {
     format!("{directory}/{:08x}.{}", xxh3_64(record) as u32, BASE64_URL_SAFE_NO_PAD.encode(record))
 }
 
-/// Ignores the bytes after the known fields, so that a later release can append fields.
-fn parse_heartbeat_key(key: &str) -> Option<(Member, u64)> {
-    let (directory, _) = key.split_once('/')?;
-    let record = BASE64_URL_SAFE_NO_PAD.decode(key.rsplit_once('.')?.1).ok()?;
-    let ((format_version, member), suffix) = postcard::take_from_bytes::<(u8, Member)>(&record).ok()?;
-    let key_number = postcard::from_bytes(suffix).unwrap_or(0);
-    (format_version == FORMAT_VERSION && format_record_key(directory, &record) == key)
-        .then_some((member, key_number))
+/// The record in the key of a heartbeat. The key also has a format version and a checksum, and one LIST describes
+/// every node.
+pub struct Heartbeat {
+    pub member: Member,
+    pub key_number: u64,
+    /// It is 0 for releases up to 0.3.0.
+    pub protocol_version: u16,
+    /// The promotion that the node knows to have made another fleet active, once all its writes have ended.
+    pub read_only_promotion_number: Option<u64>,
+}
+
+impl Heartbeat {
+    fn format_key(&self, directory: &str) -> String {
+        let Self { member, key_number, protocol_version, read_only_promotion_number } = self;
+        let record = (FORMAT_VERSION, member, key_number, protocol_version, read_only_promotion_number);
+        format_record_key(directory, &postcard::to_allocvec(&record).expect("a member is serializable"))
+    }
+
+    /// Ignores the bytes after the known fields, so that a later release can append fields.
+    pub fn parse_key(key: &str) -> Option<Self> {
+        let (directory, _) = key.split_once('/')?;
+        let record = BASE64_URL_SAFE_NO_PAD.decode(key.rsplit_once('.')?.1).ok()?;
+        let ((format_version, member), suffix) = postcard::take_from_bytes::<(u8, Member)>(&record).ok()?;
+        let (key_number, suffix) = postcard::take_from_bytes(suffix).unwrap_or_default();
+        let (protocol_version, read_only_promotion_number) = postcard::from_bytes(suffix).unwrap_or_default();
+        (format_version == FORMAT_VERSION && format_record_key(directory, &record) == key).then_some(Self {
+            member,
+            key_number,
+            protocol_version,
+            read_only_promotion_number,
+        })
+    }
 }
 
 struct Entry {
@@ -75,6 +92,9 @@ pub struct Directory {
     pub local: Member,
     /// Part of the heartbeat's key. A node raises it to store a key that no copy of the bucket has yet.
     pub local_key_number: u64,
+    protocol_version: u16,
+    /// See [`Heartbeat::read_only_promotion_number`].
+    pub read_only_promotion_number: Option<u64>,
     peers: BTreeMap<NodeId, Entry>,
     is_local_disconnected: bool,
     /// The reports of unreachable peers in the last listing.
@@ -86,11 +106,13 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn new(heartbeat_directory: Arc<str>, local: Member) -> Self {
+    pub fn new(heartbeat_directory: Arc<str>, local: Member, protocol_version: u16) -> Self {
         Self {
             heartbeat_directory,
             local,
             local_key_number: 0,
+            protocol_version,
+            read_only_promotion_number: None,
             peers: BTreeMap::new(),
             is_local_disconnected: false,
             reports: Vec::new(),
@@ -133,7 +155,13 @@ impl Directory {
     }
 
     pub fn format_local_key(&self) -> String {
-        format_heartbeat_key(&self.heartbeat_directory, &self.local, self.local_key_number)
+        let heartbeat = Heartbeat {
+            member: self.local.clone(),
+            key_number: self.local_key_number,
+            protocol_version: self.protocol_version,
+            read_only_promotion_number: self.read_only_promotion_number,
+        };
+        heartbeat.format_key(&self.heartbeat_directory)
     }
 
     pub fn has_heartbeat(&self, id: NodeId, min_key_number: u64) -> bool {
@@ -160,7 +188,7 @@ impl Directory {
         let mut listed = FxHashMap::<NodeId, Vec<_>>::default();
         self.reports = objects.iter().filter_map(|object| Report::parse_key(&object.key)).collect();
         for object in objects {
-            if let Some((member, key_number)) = parse_heartbeat_key(&object.key)
+            if let Some(Heartbeat { member, key_number, .. }) = Heartbeat::parse_key(&object.key)
                 && member.id != self.local.id
             {
                 listed.entry(member.id).or_default().push((object.key, object.version));

@@ -19,11 +19,13 @@ use crate::credentials::{read_secret, store_secret};
 use crate::{Cluster, ClusterConfig, Rpc};
 
 const RECORD_KEY: &str = "cluster/promotion";
+/// A cancelled request whose last byte has been sent still takes effect. This is the time allowed for that.
+const WRITE_COMPLETION_DELAY: Duration = Duration::from_secs(2);
 const MAX_SWAP_COUNT: u32 = 4;
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The last promotion. The default stands for a missing object.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PromotionRecord {
     /// Increases with each promotion.
     number: u64,
@@ -101,13 +103,24 @@ impl Fleet {
         self.record.borrow().fleet_name != self.name
     }
 
+    /// Returns the number of the promotion that has made another fleet active, if [`Self::is_standby`].
+    pub fn get_standby_promotion_number(&self) -> Option<u64> {
+        let record = self.record.borrow();
+        (record.fleet_name != self.name).then_some(record.number)
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<PromotionRecord> {
+        self.record.subscribe()
+    }
+
     /// Reads can end in any order, so an older record is ignored.
     fn observe_record(&self, record: PromotionRecord) {
-        self.record.send_modify(|known| {
-            if record.number >= known.number {
-                self.write_gate.set_open(record.fleet_name == self.name);
-                *known = record;
+        self.record.send_if_modified(|known| {
+            if record.number < known.number {
+                return false;
             }
+            self.write_gate.set_open(record.fleet_name == self.name);
+            std::mem::replace(known, record) != *known
         });
     }
 }
@@ -155,8 +168,21 @@ impl Cluster {
         self.fleet.record.subscribe().wait_for(is_reached).await.expect("the cluster owns the sender");
     }
 
-    async fn refresh_promotion(&self) -> Result<()> {
+    /// Makes [`Self::is_standby`] account for every promotion before this call.
+    pub async fn refresh_promotion(&self) -> Result<()> {
         self.fleet.observe_record(PromotionRecord::read(&self.store).await?.0);
+        Ok(())
+    }
+
+    /// Like [`Self::refresh_promotion`], but fails only if the store does. An invalid record must not stop the heartbeats.
+    pub(crate) async fn poll_promotion(&self) -> Result<()> {
+        match PromotionRecord::read(&self.store).await {
+            Ok((record, _)) => self.fleet.observe_record(record),
+            Err(error @ (StoreError::Corrupt { .. } | StoreError::UnsupportedFormat { .. })) => {
+                tracing::warn!(%error, "cannot read the promotion record");
+            }
+            Err(error) => return Err(error.into()),
+        }
         Ok(())
     }
 
@@ -189,22 +215,36 @@ impl Cluster {
         Err(Error::new(ErrorCode::Conflict, format!("other promotions keep replacing {RECORD_KEY}")))
     }
 
-    /// Registers the handler of [`RefreshPromotion`]. A standby also polls the record, in case that call is lost.
+    /// Registers the handler of [`RefreshPromotion`], and reacts to each promotion. Heartbeat rounds read the record too.
     pub(crate) fn watch_promotions(self: &Arc<Self>) {
         self.register_method(self, async |cluster, RefreshPromotion| cluster.refresh_promotion().await);
-        let cluster = self.clone();
+        let (cluster, mut records) = (self.clone(), self.fleet.subscribe());
         self.spawn(async move {
             loop {
-                cluster.wait_for_standby_state(true).await;
-                tracing::info!("this node is a standby: it refuses writes until its fleet is promoted");
-                while cluster.is_standby() {
-                    sleep(cluster.heartbeat_interval).await;
-                    if let Err(error) = cluster.refresh_promotion().await {
-                        tracing::warn!(%error, "cannot read the promotion record");
-                    }
+                tokio::select! {
+                    biased;
+                    _ = records.changed() => {}
+                    () = cluster.confirm_standby_state() => drop(records.changed().await),
                 }
-                tracing::info!("the fleet of this node has been promoted");
+                if !cluster.is_standby() {
+                    tracing::info!("the fleet of this node has been promoted");
+                    // The other fleet has told only its own indexers of its changes.
+                    cluster.view.rescan_signal.notify_subscribers();
+                }
             }
         });
+    }
+
+    /// On a standby, tells the active fleet once this node has stopped writing.
+    async fn confirm_standby_state(self: &Arc<Self>) {
+        let Some(number) = self.fleet.get_standby_promotion_number() else { return };
+        tracing::info!("this node is a standby: it refuses writes until its fleet is promoted");
+        if self.view.directory.lock().read_only_promotion_number == Some(number) {
+            return;
+        }
+        self.fleet.write_gate.wait_for_writes().await;
+        sleep(WRITE_COMPLETION_DELAY).await;
+        self.view.directory.lock().read_only_promotion_number = Some(number);
+        self.store_local_record().await;
     }
 }

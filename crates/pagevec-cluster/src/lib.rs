@@ -10,6 +10,7 @@ mod member;
 mod membership;
 #[cfg(feature = "test-support")]
 mod memory_network;
+mod other_fleets;
 mod partitions;
 mod peer;
 mod rescan;
@@ -32,7 +33,7 @@ use futures::FutureExt;
 use pagevec_storage::{Environment, Store};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
@@ -46,6 +47,7 @@ pub use self::member::{Member, MemberState, NodeId, Role, compute_rendezvous_sco
 pub use self::membership::BROADCAST_CONCURRENCY;
 #[cfg(feature = "test-support")]
 pub use self::memory_network::MemoryNetwork;
+use self::other_fleets::ForeignWriters;
 pub use self::peer::Health;
 use self::peer::Peer;
 pub use self::rescan::request_rescan;
@@ -96,6 +98,7 @@ impl ClusterConfig {
 pub struct Cluster {
     local_id: NodeId,
     fleet: Fleet,
+    foreign_writers: watch::Sender<ForeignWriters>,
     /// The hash of the certificate authority, which every node derives from the bucket's secret.
     authority_hash: blake3::Hash,
     heartbeat_interval: Duration,
@@ -150,10 +153,13 @@ impl Cluster {
             .map_err(|error| Error::new(ErrorCode::Internal, format!("cannot configure TLS: {error}")))?;
         let local_id = local.id;
         let heartbeat_directory = format_heartbeat_directory(fleet.name.as_deref());
-        let view = Arc::new(MembershipView::new(store.clone(), heartbeat_directory, local));
+        let view =
+            Arc::new(MembershipView::new(store.clone(), heartbeat_directory, local, config.protocol_version));
+        view.directory.lock().read_only_promotion_number = fleet.get_standby_promotion_number();
         let cluster = Arc::new(Self {
             local_id,
             fleet,
+            foreign_writers: watch::Sender::default(),
             authority_hash,
             heartbeat_interval: config.heartbeat_interval,
             connector: Arc::new(Connector::new(view.clone(), transport, tls)),

@@ -68,12 +68,17 @@ impl Cluster {
     /// Advances the state of the local node, and tells the peers and the bucket.
     pub async fn set_state(self: &Arc<Self>, state: MemberState) {
         self.view.update_directory(|directory| directory.local.state = directory.local.state.max(state));
-        let store_state = async {
+        tokio::join!(biased; self.announce(), self.store_local_record());
+    }
+
+    /// Replaces the heartbeat after a change of its key. After a failure, the next round does that.
+    pub(crate) async fn store_local_record(&self) {
+        let replacement = async {
             self.view.write_heartbeat().await?;
             self.view.delete_earlier_heartbeats().await
         };
-        if let ((), Err(error)) = tokio::join!(biased; self.announce(), store_state) {
-            tracing::warn!(%error, ?state, "cannot store the new state of this node");
+        if let Err(error) = replacement.await {
+            tracing::warn!(%error, "cannot store the new state of this node");
         }
     }
 
@@ -151,10 +156,11 @@ impl Cluster {
         }
     }
 
-    /// A failed renewal ends the round, because those of the peers may be failing too.
+    /// A failed renewal ends the round, because those of the peers may be failing too. It begins with a read, so that a
+    /// node that cannot read expires like one that cannot write.
     async fn run_heartbeat_round(self: &Arc<Self>) -> Result<(), Error> {
         let start_time = Instant::now();
-        self.view.read_heartbeat().await?;
+        self.poll_promotion().await?;
         let read_end = Instant::now();
         self.view.write_heartbeat().await?;
         let write_end = Instant::now();

@@ -23,6 +23,10 @@ pub async fn request_rescan(store: &Store) -> Result<(), StoreError> {
 pub struct RescanSignal(watch::Sender<Option<ObjectVersion>>);
 
 impl RescanSignal {
+    pub fn notify_subscribers(&self) {
+        self.0.send_modify(|_| {});
+    }
+
     pub fn record_listing(&self, objects: &[ObjectEntry]) {
         let version =
             objects.iter().find(|object| object.key.ends_with(RESCAN_SUFFIX)).map(|object| &object.version);
@@ -31,7 +35,7 @@ impl RescanSignal {
 }
 
 impl Cluster {
-    /// Returns a receiver whose value changes after each [`request_rescan`].
+    /// Returns a receiver whose value changes after each [`request_rescan`], and after each promotion of this fleet.
     pub fn subscribe_to_rescans(&self) -> watch::Receiver<Option<ObjectVersion>> {
         self.view.rescan_signal.0.subscribe()
     }

@@ -35,11 +35,11 @@ pub struct MembershipView {
 }
 
 impl MembershipView {
-    pub fn new(store: Store, heartbeat_directory: String, local: Member) -> Self {
+    pub fn new(store: Store, heartbeat_directory: String, local: Member, protocol_version: u16) -> Self {
         let heartbeat_directory = Arc::<str>::from(heartbeat_directory);
         Self {
             store,
-            directory: Mutex::new(Directory::new(heartbeat_directory.clone(), local)),
+            directory: Mutex::new(Directory::new(heartbeat_directory.clone(), local, protocol_version)),
             heartbeat_directory,
             members: RwLock::default(),
             members_changed: Notify::new(),

@@ -174,6 +174,8 @@ impl Indexer {
     pub fn start_maintenance(&self) {
         if let Some(supervisor) = &self.supervisor {
             supervisor.cluster.spawn(supervisor.clone().watch_for_orphaned_namespaces());
+            supervisor.cluster.spawn(supervisor.cluster.clone().watch_other_fleets());
+            supervisor.cluster.spawn(supervisor.clone().clean_up_after_other_fleets());
             supervisor.cluster.spawn(supervisor.clone().watch_fleet());
             supervisor.cluster.spawn(supervisor.clone().wake_due_namespaces());
             supervisor.cluster.spawn(supervisor.clone().maintain_scan_cache());

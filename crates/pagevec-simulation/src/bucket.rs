@@ -141,6 +141,11 @@ pub struct Bucket {
     start: Instant,
 }
 
+/// Returns whether `key` is among those that each heartbeat round accesses, whatever the namespaces do.
+pub fn is_membership_key(key: &str) -> bool {
+    key.starts_with("nodes") || key == "cluster/promotion"
+}
+
 pub fn create_server_error() -> StoreError {
     StoreError::Unavailable { message: "injected 500".to_owned() }
 }
@@ -173,8 +178,7 @@ impl Bucket {
         effect: impl FnOnce(&mut Content) -> T + Send + 'static,
     ) -> Result<T, StoreError> {
         self.record_request(node, access, key);
-        let _pending =
-            (access == Access::Get && !key.starts_with("nodes")).then(|| self.track_read(node, key));
+        let _pending = (access == Access::Get && !is_membership_key(key)).then(|| self.track_read(node, key));
         let faults = self.select_faults(key).lock().clone();
         if let Some((_, delay)) = faults.failing_requests.filter(|(is_match, _)| is_match(node, access, key))
         {
@@ -236,7 +240,7 @@ impl Bucket {
     fn record_request(&self, node: usize, access: Access, key: &str) {
         let mut traffic = self.traffic.lock();
         (self.start.elapsed(), node, access, key).hash(&mut traffic.trace);
-        traffic.data_request_count += u64::from(!key.starts_with("nodes"));
+        traffic.data_request_count += u64::from(!is_membership_key(key));
     }
 
     /// Counts a GET as pending until the result is dropped.

@@ -92,7 +92,7 @@ impl Simulation {
         // A greater index is that of the operator.
         let node_count = self.topology.roles.len();
         self.intercept(move |node, access, key| {
-            node < node_count && access == target && !key.starts_with("nodes")
+            node < node_count && access == target && !crate::is_membership_key(key)
         })
         .await
         .node

@@ -33,7 +33,7 @@ mod workload;
 mod write;
 mod writes;
 
-pub use bucket::{Access, Interception, StoreFaults};
+pub use bucket::{Access, Interception, StoreFaults, is_membership_key};
 pub use labels::{LabelMode, set_label_mode};
 pub use mirror::is_mirror_key;
 pub use page_model::PageHistory;

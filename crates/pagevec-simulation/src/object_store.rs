@@ -145,6 +145,7 @@ impl ObjectStore for BucketClient {
                 .map(|(key, bytes)| Ok(describe_object(Path::parse(key)?, bytes)));
             stream::iter(entries.collect::<Vec<_>>())
         };
+        let directory = if directory.is_root() { offset.clone() } else { directory };
         async move { client.execute(Access::List, &directory, list).await }.try_flatten_stream().boxed()
     }
 

@@ -375,7 +375,7 @@ impl Store {
     }
 
     async fn execute_put(&self, request: Request<'_>, bytes: Bytes) -> Result<(), StoreError> {
-        self.write_gate.check_open()?;
+        let _write = self.write_gate.begin_write()?;
         let (key, byte_count) = (request.key, bytes.len() as u64);
         let result = self
             .execute_transfer(request, byte_count, || self.state.backend.put(key, bytes.clone().into()))
@@ -411,7 +411,7 @@ impl Store {
         bytes: Bytes,
         expected: Option<&ObjectVersion>,
     ) -> Result<Option<ObjectVersion>, StoreError> {
-        self.write_gate.check_open()?;
+        let _write = self.write_gate.begin_write()?;
         let request = Request {
             operation: RequestKind::Put,
             key,
@@ -425,9 +425,10 @@ impl Store {
 
     /// Sends one conditional write. `expected` of `None` requires that the object does not exist.
     pub async fn swap(&self, key: &str, bytes: Bytes, expected: Option<&ObjectVersion>) -> SwapOutcome {
-        if let Err(error) = self.write_gate.check_open() {
-            return SwapOutcome::Refused(error);
-        }
+        let _write = match self.write_gate.begin_write() {
+            Ok(write) => write,
+            Err(error) => return SwapOutcome::Refused(error),
+        };
         let byte_count = bytes.len() as u64;
         let request = Request { operation: RequestKind::Swap, key, byte_count, priority: Priority::Head };
         // The scheduler must see a refusal as an error, because it may lower the rate limit.
@@ -485,9 +486,14 @@ impl Store {
         })
     }
 
+    /// Deletes an object that this node has stored and that no version can reference, also while the gate is closed.
+    pub async fn delete_own_upload(&self, key: String) -> Result<(), StoreError> {
+        self.with_write_gate(WriteGate::default()).delete(vec![key]).await
+    }
+
     /// Deletes `keys` in bulk requests. A missing object is not an error.
     pub async fn delete(&self, keys: Vec<String>) -> Result<(), StoreError> {
-        self.write_gate.check_open()?;
+        let _write = self.write_gate.begin_write()?;
         self.state
             .environment
             .count_event_if(keys.len() > self.state.sizes.key_count, "several bulk deletes");

@@ -3,12 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use tokio::sync::watch;
+
 use crate::StoreError;
 
 /// Open by default. Clones share the state.
 #[derive(Clone, Default)]
 pub struct WriteGate {
     is_closed: Arc<AtomicBool>,
+    /// Each write in progress holds a receiver.
+    active_writes: watch::Sender<()>,
 }
 
 impl WriteGate {
@@ -17,7 +21,14 @@ impl WriteGate {
         self.is_closed.store(!is_open, Ordering::SeqCst);
     }
 
-    pub(crate) fn check_open(&self) -> Result<(), StoreError> {
-        if self.is_closed.load(Ordering::SeqCst) { Err(StoreError::Standby) } else { Ok(()) }
+    /// Waits until no write is in progress, retries included.
+    pub async fn wait_for_writes(&self) {
+        self.active_writes.closed().await;
+    }
+
+    /// Counts a write as in progress until the result is dropped.
+    pub(crate) fn begin_write(&self) -> Result<watch::Receiver<()>, StoreError> {
+        let guard = self.active_writes.subscribe();
+        if self.is_closed.load(Ordering::SeqCst) { Err(StoreError::Standby) } else { Ok(guard) }
     }
 }

@@ -99,6 +99,11 @@ impl PurgeVerifier {
         self.rewrite_version.or(attempt_version)
     }
 
+    /// Discards the current attempt, whose listing does not cover the uploads that may follow.
+    pub fn cancel_attempt(&mut self) {
+        self.attempt = None;
+    }
+
     /// Takes the next step of the current attempt, and returns the proof to commit after the last one.
     pub fn advance_proof(
         &mut self,

@@ -189,7 +189,9 @@ impl Scheduler {
         let manifest = snapshot.as_ref().map_or(&empty_manifest, |snapshot| &snapshot.index.manifest);
         self.gc_schedule.observe_version(&head, manifest);
         self.gc_schedule.request_due_relisting(&head, now_ms);
-        if let Some(proof) = self.purge_verifier.advance_proof(
+        if !self.services.cluster.has_exclusive_write_access() {
+            self.purge_verifier.cancel_attempt();
+        } else if let Some(proof) = self.purge_verifier.advance_proof(
             &head,
             manifest,
             self.running_jobs.get_oldest_number(),

@@ -6,6 +6,7 @@
 
 mod head_scan;
 mod scan_cache;
+mod superseded_fleets;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -26,7 +27,7 @@ use pagevec_serving::{
     Control, LATE_SWAP_DELAY, LoadedVersion, Namespace, NamespaceRegistry, RepairMirror, WAKE_TIMEOUT, Wake,
     check_namespace_name, find_job_holder,
 };
-use pagevec_storage::{Environment, Priority};
+use pagevec_storage::{Environment, Priority, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -332,7 +333,14 @@ impl Supervisor {
             admission,
         )
         .await?;
-        let maintenance = scheduler.run_until_idle(&state.changed);
+        // The write gate does not cover the record mirror, and a superseded fleet can publish no build.
+        let maintenance = async {
+            tokio::select! {
+                biased;
+                () = self.cluster.wait_for_standby_state(true) => Err(StoreError::Standby.into()),
+                result = scheduler.run_until_idle(&state.changed) => result,
+            }
+        };
         if let Err(error) = self.revocable_tasks.run_task(namespace.name.clone(), term_id, maintenance).await
         {
             // If another leader has completed a purge meanwhile, uploads of this term may have followed its listing.
@@ -384,8 +392,8 @@ impl Supervisor {
         Ok([first_erasure_ms, listing_ms, stored_ms].into_iter().flatten().min())
     }
 
-    /// Scans the heads at startup and whenever a member disappears, an indexer fails or a head is recovered, and again
-    /// for the swaps that were in flight.
+    /// Scans the heads at startup and whenever a member disappears, an indexer fails, a head is recovered or the fleet
+    /// is promoted, and again for the swaps that were in flight.
     pub(crate) async fn watch_for_orphaned_namespaces(self: Arc<Self>) {
         let mut rescans = self.cluster.subscribe_to_rescans();
         let indexer_failed = spawn_indexer_monitor(&self.cluster);

@@ -90,7 +90,7 @@ pub struct HeadReader {
     pub(super) store: Store,
     namespaces: Arc<NamespaceRegistry>,
     pub(super) election: Arc<Election>,
-    indexer_notifier: Arc<IndexerNotifier>,
+    pub(super) indexer_notifier: Arc<IndexerNotifier>,
     pub(super) guard: HeadGuard,
 }
 

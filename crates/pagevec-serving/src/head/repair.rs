@@ -67,7 +67,7 @@ impl HeadReader {
     /// Returns `None` if `pair` has been replaced, and must be read again.
     async fn prepare_swap_base(
         &self,
-        namespace: &Namespace,
+        namespace: &Arc<Namespace>,
         pair: HeadPair,
         promotion_number: u64,
     ) -> Result<Option<StoredHead>, SwapError> {
@@ -83,8 +83,12 @@ impl HeadReader {
         let mut head = Head { version: base.head.version + 1, ..Head::clone(&base.head) };
         head.set_promotion_number(promotion_number);
         let proposal = base.propose_successor(&self.store, head, base.receipts.clone());
-        base.swap_copy(&self.store, &namespace.name, &proposal).await?;
-        Ok(None)
+        let outcome = base.swap_copy(&self.store, &namespace.name, &proposal).await;
+        if needs_fence {
+            // The other fleet has told only its own indexers of its changes.
+            self.indexer_notifier.notify_indexer(namespace);
+        }
+        outcome.map(|_| None)
     }
 
     /// Returns `head`, or a later version if that of `head` is ambiguous.

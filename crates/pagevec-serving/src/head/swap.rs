@@ -97,7 +97,7 @@ impl HeadReader {
         let Some(id) = proposed.find_commit_artifact_id() else { return };
         let (store, key) = (self.store.clone(), format_part_key(&namespace.name, id, 0));
         self.cluster.spawn(async move {
-            if let Err(error) = store.delete(vec![key]).await {
+            if let Err(error) = store.delete_own_upload(key).await {
                 tracing::warn!(%error, "cannot delete an unreferenced log object");
             }
         });
@@ -113,13 +113,20 @@ impl HeadReader {
         mut head: Head,
         receipts: Receipts,
     ) -> Result<Option<StoredHead>, SwapFailure> {
-        head.set_promotion_number(self.cluster.get_promotion_number()?);
+        let promotion_number = self.cluster.get_promotion_number();
+        head.set_promotion_number(
+            promotion_number.inspect_err(|_| self.discard_log_object(namespace, &head))?,
+        );
         let proposal = base.propose_successor(&self.store, head, receipts);
         let result = self.commit_proposal(namespace, base, &proposal).await;
         // A node that was paused through a purge has just stored its rows again. The proof shows that neither the
         // head nor a pin references a log object of that version, and no listing is due that would find it.
-        let erased_version = namespace.get_newest_head().purge.proof.erased_through_version;
-        if proposal.0.version <= erased_version && !matches!(result, Ok(Some(_))) {
+        let newest_head = namespace.get_newest_head();
+        let erased_version = newest_head.purge.proof.erased_through_version;
+        // The indexers of the active fleet are not told of the objects of a superseded one.
+        let is_superseded =
+            newest_head.promotion_number > proposal.0.promotion_number && matches!(result, Ok(None));
+        if is_superseded || (proposal.0.version <= erased_version && !matches!(result, Ok(Some(_)))) {
             self.discard_log_object(namespace, &proposal.0);
         }
         let Some(pair) = result? else { return Ok(None) };
@@ -132,7 +139,16 @@ impl HeadReader {
                 tracing::warn!(%error, namespace = %namespace.name, "cannot store the version in the marker");
             }
         };
-        match futures::join!(pair.synchronize_objects(&self.store, &namespace.name), update_marker).0 {
+        // No fence can precede a creation, so only the record can stop the next commit.
+        let check_promotion = async {
+            if base.head.version == 0
+                && let Err(error) = self.cluster.refresh_promotion().await
+            {
+                tracing::warn!(%error, "cannot read the promotion record");
+            }
+        };
+        let synchronization = pair.synchronize_objects(&self.store, &namespace.name);
+        match futures::join!(synchronization, update_marker, check_promotion).0 {
             Ok(Some(pair)) => Ok(Some(pair.get_swap_base().expect("both objects hold the proposal"))),
             // Another request has completed the commit, or the head has been lost.
             Ok(None) => match self.read_stored_head(namespace).await? {

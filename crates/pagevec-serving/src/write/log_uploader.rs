@@ -80,7 +80,7 @@ impl Drop for LogUpload {
         let key = std::mem::take(&mut self.key);
         self.cluster.spawn(async move {
             store.get_environment().count_event_if(true, "discarded log upload");
-            if let Err(error) = store.delete(vec![key]).await {
+            if let Err(error) = store.delete_own_upload(key).await {
                 tracing::warn!(%error, "cannot delete an unreferenced log object");
             }
         });
@@ -119,6 +119,7 @@ impl LogUploader {
         operation: Arc<Operation>,
         write_bytes: usize,
     ) -> Result<Option<LogUpload>> {
+        self.cluster.get_promotion_number()?;
         let head = self.head_reader.confirm_head(namespace).await?;
         head.features.check_writer_support(&namespace.name)?;
         let log_byte_limit = self.limits.get_log_byte_limit(&self.cluster);

@@ -45,6 +45,7 @@ mod sparse_namespaces;
 mod standby;
 mod store_access;
 mod stored_imports;
+mod superseded_fleets;
 mod text;
 mod unfilterable;
 mod write_availability;
@@ -57,7 +58,7 @@ use pagevec_catalog::format_part_key;
 use pagevec_index::Metric;
 use pagevec_node::{PublicationKind, Scope};
 use pagevec_serving::state::Manifest;
-use pagevec_simulation::{Access, Interception, Shape, Simulation, Write};
+use pagevec_simulation::{Access, Interception, Shape, Simulation, Write, is_membership_key};
 use pagevec_storage::unseal;
 
 const NAME: &str = "documents";
@@ -89,8 +90,7 @@ fn create_request_counter(
     let count = Arc::new(AtomicU64::new(0));
     let shared_count = count.clone();
     drop(simulation.intercept(move |_, access, key| {
-        shared_count
-            .fetch_add((!key.starts_with("nodes") && is_counted(access, key)).into(), Ordering::SeqCst);
+        shared_count.fetch_add((!is_membership_key(key) && is_counted(access, key)).into(), Ordering::SeqCst);
         false
     }));
     move || count.swap(0, Ordering::SeqCst)

@@ -44,7 +44,7 @@ async fn run_load(simulation: &Simulation, paused_nodes: &[usize], write_count: 
         if access == Access::Get {
             let index = match key {
                 _ if key == format_head_copy_key(NAME) => 2,
-                _ if key.starts_with("nodes") => 3,
+                _ if is_membership_key(key) => 3,
                 _ => usize::from(is_data_key(key)),
             };
             recorded_counts[index].fetch_add(1, Ordering::Relaxed);

@@ -11,16 +11,16 @@ use tokio::time::{Instant, sleep};
 
 use super::*;
 
-const OLD_NODES: Range<usize> = 0..5;
-const NEW_NODES: Range<usize> = 5..10;
-const NEW_QUERY_NODE: usize = NEW_NODES.start;
+pub const OLD_NODES: Range<usize> = 0..5;
+pub const NEW_NODES: Range<usize> = 5..10;
+pub const NEW_QUERY_NODE: usize = NEW_NODES.start;
 const RECORD_KEY: &str = "cluster/promotion";
 
-fn run_with_standby(scenario: impl AsyncFn(Arc<Simulation>) + Sync) {
+pub fn run_with_standby(scenario: impl AsyncFn(Arc<Simulation>) + Sync) {
     run_scenario(Topology::default().add_standby_fleet(), scenario);
 }
 
-async fn assert_write_is_refused(simulation: &Simulation, index: usize, name: &'static str) {
+pub async fn assert_write_is_refused(simulation: &Simulation, index: usize, name: &'static str) {
     let result = simulation.write(index, name, SHAPE, simulation.generate_upserts(SHAPE, 0..1)).await;
     assert_eq!(result.unwrap_err().code, ErrorCode::Standby, "node {index}, namespace {name}");
 }

@@ -21,7 +21,7 @@ use crate::collection::mirror::is_mirror_adoption_due;
 use crate::collection::purge::is_proof_due;
 use crate::scheduling::flush_policy::LogSize;
 
-const SCAN_CONCURRENCY: usize = 32;
+pub const SCAN_CONCURRENCY: usize = 32;
 /// Reading fewer heads is cheaper than maintaining the cache.
 const MIN_CACHED_HEAD_COUNT: usize = 64;
 /// The cache is updated this long after that many namespaces have changed.
