@@ -20,6 +20,9 @@ use crate::{Head, Receipts, upgrade};
 /// The body of a head or of its copy.
 pub type HeadContent<S, I> = (Arc<Head<S, I>>, Receipts);
 
+/// HTTP dates are rounded down to seconds.
+const MODIFICATION_TIME_RESOLUTION_MS: u64 = 1000;
+
 /// Decodes the head of `namespace` or its copy, which has just been read from `key`.
 pub(crate) fn decode_head_content<S: DeserializeOwned, I: UpgradeImports>(
     store: &Store,
@@ -48,7 +51,9 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + UpgradeImports> StoredHead<
     pub async fn read(store: &Store, namespace: &str, priority: Priority) -> Result<Self, StoreError> {
         let key = format_head_key(namespace);
         retry_on_corruption(StoreError::is_corrupt, || async {
-            let Some((bytes, object_version)) = store.get(&key, priority).await? else {
+            let Some((bytes, object_version, last_modified_ms)) =
+                store.get_with_modification_time(&key, priority).await?
+            else {
                 return Ok(Self {
                     head: Arc::default(),
                     receipts: Receipts::default(),
@@ -56,16 +61,22 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + UpgradeImports> StoredHead<
                     copy_object_version: None,
                 });
             };
-            let (head, receipts) = decode_head_content(store, namespace, &key, &bytes)?;
+            // An earlier format has committed nothing since it last replaced the head.
+            let now_ms = store.get_environment().get_unix_time_ms();
+            let commit_time_ms = match last_modified_ms {
+                0 => now_ms,
+                time_ms => now_ms.min(time_ms + MODIFICATION_TIME_RESOLUTION_MS),
+            };
+            let (head, receipts) = upgrade::decode_head_content(namespace, &key, &bytes, commit_time_ms)?;
             Ok(Self { head, receipts, object_version: Some(object_version), copy_object_version: None })
         })
         .await
     }
 
     /// Returns the key of the tombstone of this head object, if the namespace does not exist in its version.
-    /// While its garbage collection fails it has none, so that listings read it.
+    /// While it has [`Head::get_pending_work`] it has none, so that listings read it.
     pub fn get_tombstone_key(&self, namespace: &str) -> Option<String> {
-        let has_tombstone = self.head.schema.is_none() && self.head.collection_failure_ms.is_none();
+        let has_tombstone = self.head.schema.is_none() && self.head.get_pending_work().is_none();
         format_tombstone_key(namespace, self.object_version.as_ref().filter(|_| has_tombstone)?)
     }
 

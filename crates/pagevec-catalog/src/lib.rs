@@ -26,6 +26,7 @@ mod manifest_chain;
 mod manifest_edit;
 mod mirror;
 mod overlay;
+mod pending_work;
 mod pins;
 mod placement;
 mod purge;
@@ -74,6 +75,7 @@ pub use manifest::{
 pub use manifest_edit::{EditError, EditInput, ManifestEdit, RunPositions, apply_edit, preview_edit};
 pub use mirror::{PartId, format_mirror_key, list_mirrored_parts, parse_mirror_key, register_mirror};
 pub use overlay::{Overlay, OverlayEdit, OverlayLayer, OverlayPageLocation, PatchedAttribute};
+pub use pending_work::PendingWork;
 pub use pins::{LostSnapshot, Pin, write_pinned_head};
 pub use placement::{IndexSize, PlacementGoal, PlacementSummary, ShardAssignment};
 pub use purge::{ErasureProof, Purge};

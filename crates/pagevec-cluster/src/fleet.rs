@@ -224,7 +224,7 @@ impl Cluster {
                 tokio::select! {
                     biased;
                     _ = records.changed() => {}
-                    () = cluster.confirm_standby_state() => drop(records.changed().await),
+                    () = cluster.announce_read_only_state() => drop(records.changed().await),
                 }
                 if !cluster.is_standby() {
                     tracing::info!("the fleet of this node has been promoted");
@@ -236,7 +236,7 @@ impl Cluster {
     }
 
     /// On a standby, tells the active fleet once this node has stopped writing.
-    async fn confirm_standby_state(self: &Arc<Self>) {
+    async fn announce_read_only_state(self: &Arc<Self>) {
         let Some(number) = self.fleet.get_standby_promotion_number() else { return };
         tracing::info!("this node is a standby: it refuses writes until its fleet is promoted");
         if self.view.directory.lock().read_only_promotion_number == Some(number) {

@@ -6,6 +6,7 @@ mod encoding;
 mod fleet;
 mod frames;
 mod handshake;
+mod incompatible_nodes;
 mod member;
 mod membership;
 #[cfg(feature = "test-support")]
@@ -43,6 +44,7 @@ use self::fleet::{Fleet, format_heartbeat_directory};
 #[cfg(feature = "test-support")]
 pub use self::frames::MessageReceiver;
 use self::handshake::Connector;
+use self::incompatible_nodes::list_compatible_fleet;
 pub use self::member::{Member, MemberState, NodeId, Role, compute_rendezvous_score};
 pub use self::membership::BROADCAST_CONCURRENCY;
 #[cfg(feature = "test-support")]
@@ -133,10 +135,13 @@ impl Cluster {
         let load_identity = || async {
             let (secret, fleet) = futures::join!(read_secret(&store), Fleet::select_fleet(&store, &config));
             let fleet = fleet?;
+            let directory = format_heartbeat_directory(fleet.name.as_deref());
+            let heartbeats = list_compatible_fleet(&store, &directory, &config, &*transport).boxed().await?;
             let credentials = Credentials::load(&store, &environment, secret?, fleet.is_standby()).await?;
-            Ok((fleet, credentials))
+            Ok((fleet, heartbeats, credentials))
         };
-        let (fleet, credentials) = store.retry_while_congested(Error::is_transient, load_identity).await?;
+        let (fleet, heartbeats, credentials) =
+            store.retry_while_congested(Error::is_transient, load_identity).await?;
         let authority_hash = blake3::hash(&credentials.authority);
         let local = Member {
             id: compute_node_id(&credentials.certificate),
@@ -175,10 +180,7 @@ impl Cluster {
             round_finished: Notify::new(),
             requested_probe_ids: Mutex::default(),
         });
-        cluster
-            .store
-            .retry_while_congested(Error::is_transient, || cluster.view.list_heartbeats(false))
-            .await?;
+        cluster.view.record_listing(heartbeats, false);
         cluster
             .view
             .update_directory(|directory| directory.local.generation = directory.compute_next_generation());

@@ -32,7 +32,7 @@ struct TrackedNode {
 
 /// Tells live nodes from those that have only left a heartbeat behind.
 #[derive(Default)]
-pub(crate) struct LivenessTracker {
+struct LivenessTracker {
     nodes: BTreeMap<NodeId, TrackedNode>,
     /// The last heartbeats of the expired nodes.
     expired_heartbeats: BTreeMap<NodeId, Vec<(String, ObjectVersion)>>,
@@ -43,7 +43,7 @@ impl LivenessTracker {
     ///
     /// A node that has deleted its heartbeat is tracked until it expires, because it still completes its requests. One
     /// that returns after its expiry is tracked for at least one listing, because it may have written meanwhile.
-    pub fn record_listing(
+    fn record_listing(
         &mut self,
         objects: Vec<ObjectEntry>,
         is_exempt: impl Fn(&Heartbeat) -> bool,
@@ -79,7 +79,7 @@ impl LivenessTracker {
         expired_keys
     }
 
-    pub fn list_http_addresses(&self) -> Vec<Arc<str>> {
+    fn list_http_addresses(&self) -> Vec<Arc<str>> {
         self.nodes.values().map(|node| node.http_address.clone()).collect()
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pagevec_error::{Error, ErrorCode};
-use pagevec_storage::{Priority, Store, seal};
+use pagevec_storage::{ObjectEntry, Priority, Store, seal};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
@@ -137,9 +137,13 @@ impl MembershipView {
 
     pub async fn list_heartbeats(&self, is_periodic: bool) -> Result<(), Error> {
         let objects = self.store.list(&self.heartbeat_directory, None, None, Priority::Head).await?;
+        self.record_listing(objects, is_periodic);
+        Ok(())
+    }
+
+    pub fn record_listing(&self, objects: Vec<ObjectEntry>, is_periodic: bool) {
         self.rescan_signal.record_listing(&objects);
         self.update_directory(|directory| directory.record_listing(objects, is_periodic));
-        Ok(())
     }
 
     pub async fn delete_keys(&self, keys: Vec<String>) -> Result<(), Error> {

@@ -11,6 +11,7 @@ use crate::building::run_builder::RunBuilder;
 use crate::building::source::SourceReader;
 use crate::building::worker::{Worker, register_worker};
 use crate::building::worker_pool::WorkerPool;
+use crate::collection::mirror::probe_mirror_retention;
 use crate::collection::revocation::RevocableTasks;
 use crate::config::IndexerConfig;
 use crate::jobs::JobServices;
@@ -176,6 +177,7 @@ impl Indexer {
             supervisor.cluster.spawn(supervisor.clone().watch_for_orphaned_namespaces());
             supervisor.cluster.spawn(supervisor.cluster.clone().watch_other_fleets());
             supervisor.cluster.spawn(supervisor.clone().clean_up_after_other_fleets());
+            supervisor.cluster.spawn(probe_mirror_retention(supervisor.catalog.store.clone()));
             supervisor.cluster.spawn(supervisor.clone().watch_fleet());
             supervisor.cluster.spawn(supervisor.clone().wake_due_namespaces());
             supervisor.cluster.spawn(supervisor.clone().maintain_scan_cache());

@@ -3,15 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagevec_cluster::{Member, Rpc};
+use pagevec_cluster::{Member, Role, Rpc};
 use pagevec_error::Result;
 use pagevec_serving::state::Head;
 use pagevec_serving::{Namespace, RunDeletions, Scope};
+use pagevec_storage::VERSIONING_MESSAGE;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::{Node, ProcessUsage};
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+const MIRROR_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a node reports about itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,7 +72,7 @@ pub struct NamespaceHealth {
     pub erasure_deadline_seconds: u64,
     /// Whether a purge has been requested and has not finished.
     pub is_purge_pending: bool,
-    /// Whether it waits for the release of a snapshot or an export.
+    /// Whether it waits for the end of a snapshot, an export or an import, or a bucket retains deleted objects.
     pub is_purge_blocked: bool,
 }
 
@@ -92,9 +95,37 @@ impl Rpc for CountReplicas {
     type Reply = Option<usize>;
 }
 
+/// Asks an indexer for [`pagevec_cluster::Cluster::list_foreign_writers`].
+#[derive(Clone, Serialize, Deserialize)]
+struct ListForeignWriters;
+
+impl Rpc for ListForeignWriters {
+    const METHOD: &'static str = "node.list_foreign_writers";
+    type Reply = Vec<Arc<str>>;
+}
+
 impl Node {
+    /// Returns the HTTP addresses of the nodes of other fleets for which purges wait, if an indexer answers.
+    pub async fn list_foreign_writers(&self) -> Vec<Arc<str>> {
+        let Some(indexer) = self.cluster.elect("", Role::Indexer) else { return Vec::new() };
+        self.cluster.call(&indexer, ListForeignWriters, REPORT_TIMEOUT).await.unwrap_or_default()
+    }
+
+    /// Returns why no purge gets a proof, if the bucket or a reachable record mirror is known to retain deleted objects.
+    pub async fn find_bucket_retention(&self) -> Result<Option<String>> {
+        if let Some(cause) = self.serving.retention_service.find_bucket_retention().await? {
+            return Ok(Some(cause.to_owned()));
+        }
+        let Some(mirror) = self.store.get_mirror() else { return Ok(None) };
+        let is_versioned = timeout(MIRROR_TIMEOUT, mirror.store.is_versioned()).await == Ok(Ok(true));
+        Ok(is_versioned.then(|| format!("record mirror: {VERSIONING_MESSAGE}")))
+    }
+
     pub(crate) fn register_health_handler(self: &Arc<Self>) {
         self.cluster.register_method(self, async |node: Arc<Self>, ReportHealth| Ok(node.get_health()));
+        self.cluster.register_method(&self.cluster, async |cluster, ListForeignWriters| {
+            Ok(cluster.list_foreign_writers())
+        });
         self.cluster.register_method(self, async |node: Arc<Self>, CountReplicas { namespace }| {
             Ok(node.count_min_replicas(&*node.serving.namespaces.open(&namespace)?))
         });
@@ -203,7 +234,7 @@ impl Node {
             .map(|time_ms| time_ms.saturating_sub(config.indexer.get_erasure_delay_ms()));
         let deletion_times_ms =
             overwriting_entries.map(|entry| entry.time_ms).chain(oldest_time_ms).chain(uncollected_ms);
-        let (publication, proof) = (head.publications.back(), &head.purge.proof);
+        let publication = head.publications.back();
         NamespaceHealth {
             recall: publication.and_then(|publication| publication.recall),
             has_recall_alarm: publication.is_some_and(|publication| publication.alarm.is_some()),
@@ -222,7 +253,7 @@ impl Node {
             is_erasure_unknown: run_deletions.is_none(),
             erasure_deadline_seconds: config.indexer.erasure_deadline.as_secs(),
             is_purge_pending: head.purge.is_pending(),
-            is_purge_blocked: proof.blocking_job_ids.iter().any(|&job_id| head.find_job(job_id).is_some()),
+            is_purge_blocked: head.get_pending_work().is_some_and(|work| work.is_purge_blocked),
         }
     }
 }

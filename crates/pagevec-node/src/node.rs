@@ -6,7 +6,7 @@ use std::time::Duration;
 use pagevec_catalog::WriteIdentity;
 use pagevec_cluster::{Cluster, Member, Transport};
 use pagevec_error::Result;
-use pagevec_index::{Filter, RowBatch, SchemaUpdate, SearchRequest, WriteRequest};
+use pagevec_index::{Filter, RowBatch, Schema, SchemaUpdate, SearchRequest, WriteRequest};
 use pagevec_indexer::{
     CopyOutcome, ExportDescription, ExportService, ImportService, ImportStatus, Indexer, NamespaceCopy,
     RecallSample,
@@ -127,6 +127,16 @@ impl Node {
         self.serving.metadata_service.describe_namespace(scope.get_namespace()).await
     }
 
+    /// Returns the schema of the current version, or of one that can lack the writes of the last `max_staleness`.
+    pub async fn get_schema(&self, scope: &Scope, max_staleness: Option<Duration>) -> Result<Schema> {
+        if let Some(max_staleness) = max_staleness
+            && let Some(version) = self.serving.query_service.find_recent_version(scope, max_staleness)?
+        {
+            return Ok(version.get_schema().clone());
+        }
+        Ok(self.describe_namespace(scope).await?.schema)
+    }
+
     /// Has the writes to a namespace that this node has seen indexed, even if its log is small.
     pub fn request_flush(&self, scope: &Scope) -> Result<()> {
         self.serving.metadata_service.request_flush(scope.get_namespace())
@@ -178,6 +188,7 @@ impl Node {
         permit: &mut QueryPermit,
         quota: &ReadQuota,
     ) -> Result<BatchOutcome> {
+        self.serving.query_service.check_store_access(scope, &batch, permit)?;
         self.serving.query_service.execute_batch(scope, batch, permit, quota).await
     }
 

@@ -38,6 +38,11 @@ impl Node {
         self.cluster.is_standby()
     }
 
+    /// Like [`Self::is_standby`], and accounts for every promotion before this call.
+    pub async fn confirm_standby_state(&self) -> Result<bool> {
+        self.cluster.refresh_promotion().await.map(|()| self.is_standby())
+    }
+
     /// See [`pagevec_cluster::Cluster::get_fleet_name`].
     pub fn get_fleet_name(&self) -> Option<&str> {
         self.cluster.get_fleet_name()

@@ -64,6 +64,8 @@ pub async fn list_existing_namespaces<F: Future<Output = Result<HeadPair>>>(
                         if head.schema.is_none() && head.collection_failure_ms.is_some() {
                             page.uncollected_names.push(listed.name.clone());
                         }
+                        page.pending_work
+                            .extend(head.get_pending_work().map(|work| (listed.name.clone(), work)));
                         (head.schema.is_some(), tombstone_key)
                     }
                 };

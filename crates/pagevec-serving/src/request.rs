@@ -318,6 +318,8 @@ pub struct NamespacePage {
     pub errors: BTreeMap<String, Error>,
     /// The deleted namespaces in the range of this page whose garbage collection fails.
     pub uncollected_names: Vec<String>,
+    /// The work of the heads in the range of this page, also of those that `names` lacks.
+    pub pending_work: BTreeMap<String, pagevec_catalog::PendingWork>,
     /// The cursor of the next page, if more names may follow.
     pub next_cursor: Option<String>,
 }

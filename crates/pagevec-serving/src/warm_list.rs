@@ -1,21 +1,25 @@
 //! The namespaces that the query nodes load after all of them have restarted.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::list_recent_namespace_names;
 use pagevec_cluster::{Cluster, Role};
 use pagevec_storage::{Priority, Store, StoreError, seal, unseal};
 use tokio::sync::Mutex;
 
 use crate::namespace::{Namespace, NamespaceRegistry};
+use crate::state::StoredHead;
 
 /// Beside the heartbeats, because it describes the nodes and not the data.
 const WARM_LIST_KEY: &str = "nodes/!warm";
 const MAX_LISTED_NAMESPACE_COUNT: usize = 32;
 const RECENTLY_WRITTEN_NAMESPACE_COUNT: usize = 8;
+const HEAD_READ_CONCURRENCY: usize = 32;
 const UPDATE_INTERVAL: Duration = Duration::from_secs(300);
 
 /// The queries that this node has coordinated. Each update halves the count.
@@ -27,17 +31,40 @@ pub(crate) fn record_query(namespace: &Namespace) {
 }
 
 /// Returns the namespaces that had the most queries, and some that were written recently. It takes two requests.
-pub(crate) async fn list_namespaces_to_warm(store: &Store) -> Result<Vec<String>, StoreError> {
-    let mut names = list_recent_namespace_names(store, RECENTLY_WRITTEN_NAMESPACE_COUNT).await?;
-    if !names.is_empty()
-        && let Some((bytes, _)) = store.get(WARM_LIST_KEY, Priority::Warming).await?
-    {
-        match unseal::<Vec<String>>(WARM_LIST_KEY, &bytes) {
+///
+/// Release 0.2.0 stores no list. A standby then takes the largest namespaces, whose loads would stall the most queries.
+pub(crate) async fn list_namespaces_to_warm(
+    store: &Store,
+    is_standby: bool,
+) -> Result<Vec<String>, StoreError> {
+    let mut other_names = list_recent_namespace_names(store, usize::MAX).await?;
+    let mut names =
+        Vec::from_iter(other_names.drain(..other_names.len().min(RECENTLY_WRITTEN_NAMESPACE_COUNT)));
+    if names.is_empty() {
+        return Ok(names);
+    }
+    match store.get(WARM_LIST_KEY, Priority::Warming).await? {
+        Some((bytes, _)) => match unseal::<Vec<String>>(WARM_LIST_KEY, &bytes) {
             Ok(listed_names) => names.extend(listed_names),
             Err(error) => tracing::warn!(%error, "cannot decode the list of the namespaces to warm"),
-        }
+        },
+        None if is_standby => names.extend(select_largest_namespaces(store, other_names).await?),
+        None => {}
     }
     Ok(names)
+}
+
+async fn select_largest_namespaces(store: &Store, names: Vec<String>) -> Result<Vec<String>, StoreError> {
+    let read_row_count = |name: String| async move {
+        match StoredHead::read(store, &name, Priority::Warming).await {
+            Ok(stored) => Ok(stored.head.index.map(|index| (Reverse(index.calibrated_row_count), name))),
+            Err(error) if error.is_transient() && !error.is_corrupt() => Err(error),
+            Err(_) => Ok(None),
+        }
+    };
+    let reads = stream::iter(names).map(read_row_count).buffer_unordered(HEAD_READ_CONCURRENCY);
+    let candidates = BTreeSet::from_iter(reads.try_collect::<Vec<_>>().await?.into_iter().flatten());
+    Ok(candidates.into_iter().take(MAX_LISTED_NAMESPACE_COUNT).map(|(_, name)| name).collect())
 }
 
 /// Stores the list while this is the elected query node, whose queries are a sample of all.

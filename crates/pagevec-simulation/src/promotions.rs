@@ -2,14 +2,20 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagevec_node::{Error, Result};
 use tokio::time::{Instant, sleep};
 
+use crate::model::Mutation;
 use crate::{Simulation, Topology, Write};
 
 /// The `standby_name` of the nodes from [`Topology::first_standby_index`] on.
 pub const STANDBY_NAME: &str = "next";
+/// The share of the promotions that a purge follows.
+const PURGE_PROBABILITY: f64 = 0.3;
+/// How long after the end of the faults such a purge is awaited.
+const MAX_PROOF_WAIT: Duration = Duration::from_secs(30);
 
 impl Topology {
     /// Adds a standby fleet with the same roles, which [`Simulation::start_standby_fleet`] starts.
@@ -84,12 +90,42 @@ impl Simulation {
                 );
                 self.count_event("write to a fenced fleet");
             }
+            if self.random.draw_bool(PURGE_PROBABILITY)
+                && let Ok(version) = self.purge_traced_rows(index, name).await
+            {
+                // The model searches the bucket at each proof. Another promotion would delay that.
+                let is_proven = || self.get_head(name).purge.proof.purged_version >= version;
+                while !is_proven() && Instant::now() < end + MAX_PROOF_WAIT {
+                    sleep(Duration::from_millis(500)).await;
+                }
+                is_proven().then(|| self.count_event("proof beside a superseded fleet"));
+            }
         }
     }
 
-    /// Ends the first fleet, and promotes the other one.
-    pub(crate) async fn complete_upgrade(&self) {
+    /// Writes, deletes and purges rows whose bytes the model searches for. Returns the version of the purge.
+    async fn purge_traced_rows(self: &Arc<Self>, index: usize, name: &'static str) -> Result<u64> {
+        let shape = self.choose_shape(name);
+        self.write(index, name, shape, self.generate_traced_upserts(shape, 0..8)).await?;
+        self.write(index, name, shape, Write::from_deletes(0..8)).await?;
+        self.retry_on_random_nodes(|_| self.call_with_retries(name, Mutation::Purge)).await
+    }
+
+    /// Ends the first fleet while it has work that the other one has not heard of, and promotes the other one. No
+    /// request follows, so each namespace must settle by itself.
+    pub(crate) async fn complete_upgrade(self: &Arc<Self>) {
         let indexes = self.topology.list_standby_nodes();
+        // The scans that the last faults have caused end in this time.
+        sleep(crate::workload::DRAIN_DURATION).await;
+        self.promote_fleet(0).await.unwrap();
+        for key in self.list_keys("heads/") {
+            let Some(name) = key.strip_prefix("heads/").and_then(|key| key.strip_suffix("!head")) else {
+                continue;
+            };
+            let name = name.to_owned().leak();
+            // `write` checks that a refusal is justified.
+            let _ = self.purge_traced_rows(0, name).await;
+        }
         (0..indexes.start).for_each(|index| self.kill_node(index));
         // Each promotion of the first fleet that is still in transit takes effect in this time.
         sleep(crate::workload::DRAIN_DURATION).await;

@@ -73,7 +73,8 @@ impl Backend {
         Ok(bytes)
     }
 
-    pub async fn get(&self, key: &str) -> Result<Option<(Bytes, ObjectVersion)>, StoreError> {
+    /// Returns the content, the version and the modification time in milliseconds.
+    pub async fn get(&self, key: &str) -> Result<Option<(Bytes, ObjectVersion, u64)>, StoreError> {
         let response = match self.client.get(&self.resolve_key(key)?).await {
             Ok(response) => response,
             Err(error @ object_store::Error::NotFound { .. }) if !is_unconfirmed_absence(&error) => {
@@ -83,7 +84,12 @@ impl Backend {
         };
         let version =
             ObjectVersion { e_tag: response.meta.e_tag.clone(), generation: response.meta.version.clone() };
-        Ok(Some((response.bytes().await.map_err(|error| classify_error(key, &error))?, version)))
+        let last_modified_ms = response.meta.last_modified.timestamp_millis().max(0) as u64;
+        Ok(Some((
+            response.bytes().await.map_err(|error| classify_error(key, &error))?,
+            version,
+            last_modified_ms,
+        )))
     }
 
     pub async fn put(&self, key: &str, payload: PutPayload) -> Result<(), StoreError> {

@@ -360,9 +360,18 @@ impl Store {
         key: &str,
         priority: Priority,
     ) -> Result<Option<(Bytes, ObjectVersion)>, StoreError> {
+        Ok(self.get_with_modification_time(key, priority).await?.map(|(bytes, version, _)| (bytes, version)))
+    }
+
+    /// Like [`Store::get`], with [`ObjectEntry::last_modified_ms`]. That is 0 if the store sends none.
+    pub async fn get_with_modification_time(
+        &self,
+        key: &str,
+        priority: Priority,
+    ) -> Result<Option<(Bytes, ObjectVersion, u64)>, StoreError> {
         let request = Request { operation: RequestKind::Get, key, byte_count: 0, priority };
         let result = self.state.scheduler.execute(request, || self.state.backend.get(key)).await;
-        if let Ok(Some((bytes, _))) = &result {
+        if let Ok(Some((bytes, ..))) = &result {
             record_reread(self, key, bytes.len() as u64);
         }
         result.inspect_err(|error| self.record_failure(RequestKind::Get, key, ASSUMED_OBJECT_BYTES, error))

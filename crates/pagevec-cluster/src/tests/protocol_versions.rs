@@ -2,14 +2,39 @@
 
 use super::*;
 
+async fn start_without_joining(fixture: &Fixture, protocol_version: u16) -> Result<Arc<Cluster>, Error> {
+    let config =
+        ClusterConfig { protocol_version, ..ClusterConfig::new(Role::All, 1 << 30, "other:80".into()) };
+    let environment = fixture.store.get_environment().clone();
+    Cluster::start(config, fixture.store.clone(), environment, fixture.network.bind("other:1")).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_does_not_start_beside_a_running_fleet_of_another_protocol_version() {
+    for is_address_closed in [false, true] {
+        let fixture = Fixture::new();
+        let old_node = fixture.start_node("old").await;
+        let error = start_without_joining(&fixture, PROTOCOL_VERSION + 1).await.err().unwrap();
+        assert!(error.message.contains("old:80") && error.message.contains("--standby"), "{error}");
+
+        old_node.stop();
+        if is_address_closed {
+            fixture.network.unbind("old:1");
+        }
+        let start = Instant::now();
+        start_without_joining(&fixture, PROTOCOL_VERSION + 1).await.unwrap();
+        assert!(!is_address_closed || start.elapsed() < Duration::from_secs(1));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_node_with_another_protocol_version_is_not_a_member() {
-    let mut fixture = Fixture::new();
-    let mut nodes = Vec::new();
-    for version in [PROTOCOL_VERSION - 1, PROTOCOL_VERSION, PROTOCOL_VERSION] {
-        fixture.protocol_version = version;
-        nodes.push(fixture.start_node(&format!("peer{}", nodes.len())).await);
-    }
+    let fixture = Fixture::new();
+    // Its startup precedes the heartbeats that would stop it.
+    let mut nodes = vec![start_without_joining(&fixture, PROTOCOL_VERSION - 1).await.unwrap()];
+    nodes.extend(fixture.start_nodes(2).await);
+    nodes[0].join().await.unwrap();
+    nodes[1].view.list_heartbeats(false).await.unwrap();
     assert_one_cluster(&nodes[1..]).await;
     sleep(Duration::from_secs(1)).await;
     let error = call_echo(&nodes[1], &nodes[0]).await.unwrap_err();

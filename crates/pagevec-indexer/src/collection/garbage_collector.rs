@@ -130,6 +130,7 @@ pub struct GcSchedule {
     full_collection: Option<FullCollection>,
     /// The next value of [`Head::collection_failure_ms`].
     failure_ms: Option<u64>,
+    has_last_pass_failed: bool,
 }
 
 impl GcSchedule {
@@ -167,6 +168,7 @@ impl GcSchedule {
             last_listing: None,
             full_collection: None,
             failure_ms: head.collection_failure_ms,
+            has_last_pass_failed: false,
             unlisted_since_ms: (cause == TermCause::Writes && !is_listing_due).then_some(first_write_ms),
         }
     }
@@ -227,6 +229,11 @@ impl GcSchedule {
 
     pub fn get_failure_ms(&self) -> Option<u64> {
         self.failure_ms
+    }
+
+    /// Returns whether the last pass of this term has failed, and no other is running.
+    pub fn is_stalled(&self) -> bool {
+        self.has_last_pass_failed && self.state.is_some()
     }
 
     fn is_listed_at(&self, version: u64) -> bool {
@@ -339,7 +346,8 @@ impl GcSchedule {
 
     pub fn end_pass(&mut self, pass: GcPass) {
         let now = Instant::now();
-        if pass.result.is_err() {
+        self.has_last_pass_failed = pass.result.is_err();
+        if self.has_last_pass_failed {
             // Only a later listing finds what this pass has missed.
             self.request_listing();
             self.failure_ms.get_or_insert(self.term.catalog.store.get_environment().get_unix_time_ms());

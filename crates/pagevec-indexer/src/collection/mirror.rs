@@ -19,7 +19,7 @@ use pagevec_error::Result;
 use pagevec_index::Extent;
 use pagevec_serving::LoadedIndex;
 use pagevec_serving::state::Head;
-use pagevec_storage::{RecordMirror, Store};
+use pagevec_storage::{RecordMirror, Store, VERSIONING_MESSAGE};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -96,6 +96,7 @@ pub struct MirrorSchedule {
     next_listing_time: Instant,
     retry_delay: Duration,
     failure_ms: Option<u64>,
+    has_last_pass_failed: bool,
 }
 
 impl MirrorSchedule {
@@ -114,6 +115,7 @@ impl MirrorSchedule {
             next_listing_time: Instant::now(),
             retry_delay: MIN_RETRY_DELAY,
             failure_ms: head.collection_failure_ms.filter(|_| is_enabled),
+            has_last_pass_failed: false,
         }
     }
 
@@ -142,6 +144,11 @@ impl MirrorSchedule {
     /// Returns the wall-clock time since which passes have failed, or found the marker of another mirror.
     pub fn get_failure_ms(&self) -> Option<u64> {
         self.failure_ms
+    }
+
+    /// Returns whether the last pass of this term has failed, and no other is running.
+    pub fn is_stalled(&self) -> bool {
+        self.has_last_pass_failed && self.state.is_some()
     }
 
     pub fn is_clean_at(&self, head: &Head) -> bool {
@@ -218,9 +225,9 @@ impl MirrorSchedule {
                 );
             }
         }
-        let has_failed = result.is_err() || !state.foreign_marker_keys.is_empty();
+        self.has_last_pass_failed = result.is_err() || !state.foreign_marker_keys.is_empty();
         let now_ms = self.term.catalog.store.get_environment().get_unix_time_ms();
-        self.failure_ms = has_failed.then(|| self.failure_ms.unwrap_or(now_ms));
+        self.failure_ms = self.has_last_pass_failed.then(|| self.failure_ms.unwrap_or(now_ms));
         self.filled_manifest_id = (result == Ok(true)).then_some(manifest_id);
         self.state = Some(state);
         let Err(error) = result else {
@@ -241,6 +248,16 @@ pub fn is_mirror_adoption_due(store: &Store, head: &Head) -> bool {
     store.get_mirror().is_some()
         && head.index.is_some()
         && !head.features.reader.contains(RECORD_MIRROR_FEATURE)
+}
+
+/// Warns if the mirror of `store` retains deleted objects, and marks a versioned one for `pagevec status`. The passes
+/// report an unreachable mirror, and each purge probes again.
+pub async fn probe_mirror_retention(store: Store) {
+    if let Some(mirror) = store.get_mirror()
+        && mirror.store.probe_retention().await == Ok(true)
+    {
+        tracing::warn!(mirror = %mirror.location, "{VERSIONING_MESSAGE}");
+    }
 }
 
 struct PassInput {

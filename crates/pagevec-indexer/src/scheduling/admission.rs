@@ -28,21 +28,24 @@ pub struct AdmissionQueues {
     /// For namespaces without regions. The few with regions use the workers of all indexers.
     pub compactions: Arc<Semaphore>,
     pub gc_passes: Arc<Semaphore>,
+    /// See [`crate::scheduling::stalled_terms`].
+    pub stalled_terms: Arc<Semaphore>,
 }
 
 impl AdmissionQueues {
     pub fn new(memory_bytes: u64) -> Self {
         let count =
             (memory_bytes / MEMORY_BYTES_PER_PERMIT).clamp(MIN_PERMIT_COUNT, MAX_PERMIT_COUNT) as usize;
-        let [small_logs, medium_logs, compactions, gc_passes] =
-            [count, count, count, 1 + count / JOBS_PER_GC_PASS].map(|count| Arc::new(Semaphore::new(count)));
+        let [small_logs, medium_logs, compactions, stalled_terms, gc_passes] =
+            [count, count, count, count, 1 + count / JOBS_PER_GC_PASS]
+                .map(|count| Arc::new(Semaphore::new(count)));
         let large_count = (memory_bytes / MEMORY_BYTES_PER_LARGE_LOG).max(MIN_LARGE_LOG_COUNT);
         let large_logs = Arc::new(Semaphore::new(large_count as usize));
-        Self { small_logs, medium_logs, large_logs, compactions, gc_passes }
+        Self { small_logs, medium_logs, large_logs, compactions, gc_passes, stalled_terms }
     }
 }
 
-async fn acquire_permit(queue: Arc<Semaphore>) -> OwnedSemaphorePermit {
+pub async fn acquire_permit(queue: Arc<Semaphore>) -> OwnedSemaphorePermit {
     queue.acquire_owned().await.expect("the semaphore is never closed")
 }
 

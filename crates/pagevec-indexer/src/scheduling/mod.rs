@@ -10,5 +10,6 @@ pub mod retry;
 pub mod run_locks;
 pub mod running_jobs;
 pub mod scheduler;
+pub mod stalled_terms;
 pub mod supervisor;
 pub mod term;

@@ -26,6 +26,7 @@ use crate::scheduling::planner::CompactionPolicy;
 use crate::scheduling::retry::JobBackoff;
 use crate::scheduling::run_locks::RunLocks;
 use crate::scheduling::running_jobs::{JobOutcome, RunningJobs};
+use crate::scheduling::stalled_terms::{StallAdmission, is_waiting_for_other_fleet};
 use crate::scheduling::term::Term;
 use crate::validation::{SearchLimits, ValidationSet};
 
@@ -110,10 +111,15 @@ impl Scheduler {
         })
     }
 
-    /// Maintains the namespace until it is idle. An error ends the term and cancels its jobs.
-    pub async fn run_until_idle(mut self, head_changed: &Notify) -> Result<()> {
+    /// Maintains the namespace until it is idle, or is stalled and `stall_admission` refuses it. An error ends the term
+    /// and cancels its jobs.
+    pub async fn run_until_idle(
+        mut self,
+        head_changed: &Notify,
+        mut stall_admission: StallAdmission,
+    ) -> Result<()> {
         loop {
-            let wake_time = match self.start_due_work().await {
+            let wake_time = match self.start_due_work(&mut stall_admission).await {
                 Ok(Some(wake_time)) => wake_time,
                 Ok(None) => return Ok(()),
                 // A store outage or a lost node must not cost the builds in progress.
@@ -136,8 +142,8 @@ impl Scheduler {
         }
     }
 
-    /// Returns when to look again, or `None` once the term has ended because the namespace is idle.
-    async fn start_due_work(&mut self) -> Result<Option<Instant>> {
+    /// Returns when to look again, or `None` once the term has ended because the namespace is idle or stalled.
+    async fn start_due_work(&mut self, stall_admission: &mut StallAdmission) -> Result<Option<Instant>> {
         let (head, snapshot) = self.term.confirm_head_and_version().await?;
         let (now, now_ms) = (Instant::now(), self.environment.get_unix_time_ms());
         if let Some(job) = head
@@ -221,20 +227,35 @@ impl Scheduler {
             self.term.commit_control(self.create_settle_control(&head, manifest, now_ms)).await?;
             return Ok(None);
         }
-        self.start_gc_pass(&head, manifest, is_flush_pending);
-        if let Some(pass) =
-            self.mirror_schedule.start_pass(&head, snapshot.as_ref().map(|snapshot| &*snapshot.index))
-        {
-            self.mirror_passes.spawn(self.environment.bind_task(pass));
-        }
-        wake_times.extend(self.mirror_schedule.get_start_time(&head));
         let time_ms = self.gc_schedule.get_failure_ms().or(self.mirror_schedule.get_failure_ms());
+        let is_stalled = self.gc_schedule.is_stalled()
+            || self.mirror_schedule.is_stalled()
+            || is_waiting_for_other_fleet(&self.services.cluster, &head);
+        let should_end = is_idle && is_stalled && !stall_admission.try_admit();
+        // Before the term ends, each schedule completes its work unless it fails.
+        let is_gc_done =
+            should_end && (self.gc_schedule.is_stalled() || self.gc_schedule.is_clean_at(head.version));
+        let is_mirror_done =
+            should_end && (self.mirror_schedule.is_stalled() || self.mirror_schedule.is_clean_at(&head));
+        if is_gc_done && is_mirror_done && time_ms == head.collection_failure_ms {
+            return Ok(None);
+        }
+        if !is_gc_done {
+            self.start_gc_pass(&head, manifest, is_flush_pending);
+            wake_times.extend(self.gc_schedule.get_start_time(head.version));
+        }
+        if !is_mirror_done {
+            let index = snapshot.as_ref().map(|snapshot| &*snapshot.index);
+            if let Some(pass) = self.mirror_schedule.start_pass(&head, index) {
+                self.mirror_passes.spawn(self.environment.bind_task(pass));
+            }
+            wake_times.extend(self.mirror_schedule.get_start_time(&head));
+        }
         if time_ms != head.collection_failure_ms {
             self.term
                 .commit_control(Control::RecordCollectionFailure { job_id: self.term.id, time_ms })
                 .await?;
         }
-        wake_times.extend(self.gc_schedule.get_start_time(head.version));
         Ok(Some(wake_times.into_iter().fold(now + MAX_SLEEP, Instant::min)))
     }
 

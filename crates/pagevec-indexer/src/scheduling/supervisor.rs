@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::select;
+use futures::future::{MaybeDone, maybe_done, select};
 use pagevec_catalog::{
     ArtifactId, PlacementSummary, find_proven_version, get_epoch, list_artifacts, list_names_with_artifacts,
     list_namespace_names, read_creation_marker, read_manifest,
@@ -40,11 +40,12 @@ use crate::collection::revocation::RevocableTasks;
 use crate::jobs::JobServices;
 use crate::placement::fleet_monitor::SETTLING_DELAY_DIVISOR;
 use crate::placement::rebalancer::is_placement_due;
-use crate::scheduling::admission::{FlushAdmission, run_admitted};
+use crate::scheduling::admission::{FlushAdmission, acquire_permit, run_admitted};
 use crate::scheduling::flush_policy::{FlushState, LogSize};
 use crate::scheduling::indexer_monitor::spawn_indexer_monitor;
 use crate::scheduling::planner::CompactionPolicy;
 use crate::scheduling::scheduler::Scheduler;
+use crate::scheduling::stalled_terms::{StallAdmission, is_waiting_for_other_fleet};
 use crate::scheduling::term::{CatalogClient, Term};
 
 /// How often an indexer checks on another node that leads an unsettled namespace.
@@ -69,6 +70,8 @@ pub struct SupervisorState {
     /// Whether a rollback of both the head and its copy before this node started is ruled out. Until then, a write
     /// leads to a listing, which finds the newer objects.
     is_head_verified: AtomicBool,
+    /// The newest known version at the end of this node's last term, or 0.
+    term_end_version: AtomicU64,
     /// A manifest's id, and the wall-clock time of its first erasure.
     first_erasure: Mutex<(Option<ArtifactId>, Option<u64>)>,
 }
@@ -216,6 +219,8 @@ impl Supervisor {
         failure_count: &mut u32,
     ) -> Result<NextWork> {
         let mut admission = FlushAdmission::default();
+        let stall_queue = &self.services.admission_queues.stalled_terms;
+        let mut stall_request = pin!(maybe_done(acquire_permit(stall_queue.clone())));
         loop {
             self.cluster.wait_for_standby_state(false).await;
             // The leader cannot reach an excluded node, so each would keep taking over from the other.
@@ -276,6 +281,25 @@ impl Supervisor {
                 sleep(self.environment.add_jitter(STANDBY_INTERVAL)).await;
                 return Ok(NextWork::NOW);
             }
+            let term_end_version = state.term_end_version.load(Ordering::SeqCst);
+            let is_stalled = (head.collection_failure_ms.is_some()
+                || is_waiting_for_other_fleet(&self.cluster, &head))
+                && head.find_maintenance_job().is_some()
+                && [0, head.version].contains(&term_end_version)
+                && flush.is_none_or(|plan| plan.is_deferred)
+                && list_committed_imports(&head).next().is_none();
+            if is_stalled && stall_request.as_mut().now_or_never().is_none() {
+                admission = FlushAdmission::default();
+                let flush_delay =
+                    flush.map_or(MAX_SLEEP, |plan| plan.start_time.saturating_duration_since(Instant::now()));
+                tokio::select! {
+                    biased;
+                    () = stall_request.as_mut() => {}
+                    () = state.changed.notified() => {}
+                    () = sleep(flush_delay.max(RETRY_DELAY)) => {}
+                }
+                continue;
+            }
             let log_size = match flush.map_or(LogSize::Small, |plan| plan.log_size) {
                 LogSize::Small if list_committed_imports(&head).next().is_some() => LogSize::Medium,
                 log_size => log_size,
@@ -283,7 +307,12 @@ impl Supervisor {
             if admission.try_admit(&self.services.admission_queues, log_size) {
                 *failure_count = 0;
                 let is_log_only = due_ms.is_none_or(|due_ms| due_ms > now_ms);
-                self.lead_term(namespace, state, &head, is_log_only, admission).await?;
+                let stall_admission =
+                    StallAdmission::new(stall_queue.clone(), stall_request.as_mut().take_output());
+                // A request that stayed in the queue would hold a permit throughout the term.
+                stall_request.set(MaybeDone::Gone);
+                self.lead_term(namespace, state, &head, is_log_only, admission, stall_admission).await?;
+                state.term_end_version.store(namespace.get_newest_head().version, Ordering::SeqCst);
                 return Ok(NextWork::NOW);
             }
             tokio::select! {
@@ -312,6 +341,7 @@ impl Supervisor {
         head: &Head,
         is_log_only: bool,
         admission: FlushAdmission,
+        stall_admission: StallAdmission,
     ) -> Result<()> {
         let term =
             Term::begin_term(self.catalog.clone(), namespace.clone(), self.cluster.get_local_member().id)
@@ -338,7 +368,7 @@ impl Supervisor {
             tokio::select! {
                 biased;
                 () = self.cluster.wait_for_standby_state(true) => Err(StoreError::Standby.into()),
-                result = scheduler.run_until_idle(&state.changed) => result,
+                result = scheduler.run_until_idle(&state.changed, stall_admission) => result,
             }
         };
         if let Err(error) = self.revocable_tasks.run_task(namespace.name.clone(), term_id, maintenance).await

@@ -272,7 +272,11 @@ async fn a_keyless_retry_is_not_executed_if_format_3_may_have_committed_it_witho
 
 #[tokio::test(start_paused = true)]
 async fn no_retry_is_executed_if_format_1_may_have_committed_it() {
-    let (deployment, fixture) = (Deployment::load(1).await, &FIXTURES[0]);
+    let (mut deployment, fixture) = (Deployment::load(1).await, &FIXTURES[0]);
+    // Format 1 has just replaced the head. The simulated clock is unrelated to that of the store.
+    let (store, key) = (&deployment.store, pagevec_catalog::format_head_key(fixture.name));
+    let (.., modified_ms) = store.get_with_modification_time(&key, Priority::Head).await.unwrap().unwrap();
+    deployment.clock_offset_ms = modified_ms as i64 - store.get_environment().get_unix_time_ms() as i64;
     let (node, name) = (deployment.start_query_node().await, fixture.name);
     let create_attempt = |body, has_key, is_retry| {
         let identity = create_identity(&deployment, name, body, body);

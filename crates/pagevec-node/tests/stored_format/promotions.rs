@@ -80,3 +80,16 @@ async fn standby_changes_no_object_of_format_6_until_its_promotion() {
     wait_until_settled(&node, FIXTURE.name).await;
     check_lookups(&node, FIXTURE, &expected).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn head_of_format_6_lacks_records_only_until_its_modification() {
+    let store = Deployment::load(6).await.store.clone();
+    let name = &pagevec_catalog::list_namespace_names(&store).await.unwrap()[0];
+    let key = pagevec_catalog::format_head_key(name);
+    let (.., modified_ms) = store.get_with_modification_time(&key, Priority::Head).await.unwrap().unwrap();
+    let environment = store.get_environment();
+    environment.set_clock_offset_ms(0);
+    environment.set_clock_offset_ms(modified_ms as i64 + 7_200_000 - environment.get_unix_time_ms() as i64);
+    let stored = pagevec_serving::state::StoredHead::read(&store, name, Priority::Head).await.unwrap();
+    assert_eq!(stored.receipts.idempotency.unrecorded_controls_through_ms, Some(modified_ms + 1000));
+}

@@ -113,10 +113,11 @@ impl HeadReader {
         mut head: Head,
         receipts: Receipts,
     ) -> Result<Option<StoredHead>, SwapFailure> {
-        let promotion_number = self.cluster.get_promotion_number();
-        head.set_promotion_number(
-            promotion_number.inspect_err(|_| self.discard_log_object(namespace, &head))?,
-        );
+        let Ok(promotion_number) = self.cluster.get_promotion_number() else {
+            self.discard_log_object(namespace, &head);
+            return Ok(None);
+        };
+        head.set_promotion_number(promotion_number);
         let proposal = base.propose_successor(&self.store, head, receipts);
         let result = self.commit_proposal(namespace, base, &proposal).await;
         // A node that was paused through a purge has just stored its rows again. The proof shows that neither the

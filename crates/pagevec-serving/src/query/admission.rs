@@ -80,9 +80,16 @@ pub struct QueryPermit {
     admission: Arc<Admission>,
     pub(super) tenant_id: TenantId,
     query_count: usize,
+    /// The error of the store's circuit breaker at the admission.
+    pub(super) store_outage: Option<Error>,
 }
 
 impl QueryPermit {
+    /// Fails during an outage of the store. Call it as soon as the request is known to need the store.
+    pub fn check_store_access(&self) -> Result<()> {
+        self.store_outage.clone().map_or(Ok(()), Err)
+    }
+
     /// Counts the request as `query_count` queries. It needs room for only one, because it would otherwise starve under a
     /// limit. The others then delay further admissions.
     pub(super) fn grow_to(&mut self, query_count: usize) -> Result<()> {
@@ -185,7 +192,7 @@ impl Admission {
         state.update_limit(has_local_queue, now);
         self.check_limit(&mut state, tenant_id, 0)?;
         state.add_running_queries(tenant_id, 1);
-        Ok(QueryPermit { admission: self.clone(), tenant_id, query_count: 1 })
+        Ok(QueryPermit { admission: self.clone(), tenant_id, query_count: 1, store_outage: None })
     }
 
     /// Fails unless a request that counts as `own_count` running queries has room beside the others.

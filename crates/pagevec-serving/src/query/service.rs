@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_storage::{Environment, Store, retry_on_corruption};
+use pagevec_storage::{Environment, Store, StoreError, retry_on_corruption};
 use tokio::time::timeout_at;
 
 use super::admission::{Admission, QueryPermit};
@@ -21,6 +21,7 @@ use crate::request::QueryStatistics;
 use crate::scope::Scope;
 use crate::segments::SegmentClient;
 use crate::versions::{LoadedVersion, VersionCache};
+use crate::{ReadBatch, ReadRequest, ReadVersion};
 
 /// The times that a query starts again because an object of its version was collected.
 const MAX_RESTART_COUNT: usize = 3;
@@ -47,13 +48,45 @@ impl QueryService {
         self.timeout
     }
 
-    /// Admits one query, or refuses it because the node or the store is overloaded.
+    /// Admits one query, or refuses it because the node or the store is overloaded. An outage of the store refuses it
+    /// only in [`QueryPermit::check_store_access`].
     pub fn admit_query(&self, scope: &Scope) -> Result<QueryPermit> {
-        self.store.check_admission()?;
+        let store_outage = match self.store.check_admission() {
+            Err(error @ StoreError::Unavailable { .. }) => Some(error.into()),
+            result => result.map(|()| None)?,
+        };
         if self.store.has_timed_out_reads() {
             self.admission.record_read_timeout();
         }
-        self.admission.admit_query(&self.cluster, scope.compute_tenant_id())
+        let mut permit = self.admission.admit_query(&self.cluster, scope.compute_tenant_id())?;
+        permit.store_outage = store_outage;
+        Ok(permit)
+    }
+
+    /// Fails if `permit` was issued during an outage of the store, and `batch` needs a version check or its records.
+    pub fn check_store_access(
+        &self,
+        scope: &Scope,
+        batch: &ReadBatch<'_>,
+        permit: &QueryPermit,
+    ) -> Result<()> {
+        let Err(error) = permit.check_store_access() else { return Ok(()) };
+        let ReadVersion::Recent { max_staleness } = batch.version else { return Err(error) };
+        let has_records =
+            self.store.get_mirror().is_some() || !batch.requests.iter().any(ReadRequest::needs_records);
+        let version = self.find_recent_version(scope, max_staleness)?;
+        if has_records && version.is_some() { Ok(()) } else { Err(error) }
+    }
+
+    /// Returns the version that a query with `max_staleness` reads, if that needs no version check.
+    pub fn find_recent_version(
+        &self,
+        scope: &Scope,
+        max_staleness: Duration,
+    ) -> Result<Option<Arc<LoadedVersion>>> {
+        Ok(self
+            .version_cache
+            .find_recent_version(&self.namespaces.open(scope.get_namespace())?, max_staleness))
     }
 
     /// Runs a read within the query timeout. It starts again on the current version if it meets corrupt

@@ -10,7 +10,7 @@ use pagevec_cluster::{Cluster, Member, MemberState, NodeId, Role, Rpc};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::Store;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::cache::SegmentCache;
 use super::config::SegmentsConfig;
@@ -21,6 +21,8 @@ use crate::warm_list::list_namespaces_to_warm;
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A node of the active fleet repeats a failing load for this long even if no peer can read the namespace either.
+const UNSERVED_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const NAMESPACE_CONCURRENCY: usize = 32;
 
 /// Asks for the active namespaces in which a node is to own segments.
@@ -101,15 +103,25 @@ impl Handover {
             return;
         }
         let mut missing_object_messages = BTreeSet::new();
-        while let Err(error) = self.load_share(&mut missing_object_messages).await {
+        let mut first_failure_time = None::<Instant>;
+        loop {
+            // No request depends on the readiness of a standby.
+            let may_wait = self.cluster.is_standby()
+                || first_failure_time.is_none_or(|time| time.elapsed() < UNSERVED_RETRY_TIMEOUT);
+            let Err(error) = self.load_share(&mut missing_object_messages, may_wait).await else { return };
+            first_failure_time.get_or_insert_with(Instant::now);
             tracing::warn!(%error, "cannot load this node's share of the index; it stays unready and tries again");
             sleep(self.store.get_environment().add_jitter(RETRY_DELAY)).await;
         }
     }
 
     /// Each attempt loads the current versions, so an object that an earlier one has added to `missing_object_messages`
-    /// is lost, not retired.
-    async fn load_share(self: &Arc<Self>, missing_object_messages: &mut BTreeSet<String>) -> Result<()> {
+    /// is lost, not retired. Without `may_wait`, a transient error fails the attempt only if a peer serves the namespaces.
+    async fn load_share(
+        self: &Arc<Self>,
+        missing_object_messages: &mut BTreeSet<String>,
+        may_wait: bool,
+    ) -> Result<()> {
         let mut peers = self.list_affected_peers();
         peers.retain(|member| member.state == MemberState::Active);
         // Nodes that start together all serve from the start. Otherwise each one that became active would
@@ -131,11 +143,20 @@ impl Handover {
         let is_served = !names.is_empty();
         if !is_served {
             // After a restart of the whole cluster, no node knows which namespaces were in use.
-            names.extend(list_namespaces_to_warm(&self.store).await?.into_iter().map(Arc::from));
+            names.extend(
+                list_namespaces_to_warm(&self.store, self.cluster.is_standby())
+                    .await?
+                    .into_iter()
+                    .map(Arc::from),
+            );
         }
         if names.is_empty() {
             return Ok(());
         }
+        let is_retried = |error: &Error| {
+            let is_transient = should_retry(error);
+            async move { is_transient && (may_wait || (is_served && self.has_warm_peer(peers).await)) }
+        };
         match self.clone().warm_segments(names.into_iter().collect()).await {
             Err(error)
                 if error.code == ErrorCode::VersionRetired
@@ -143,9 +164,7 @@ impl Handover {
             {
                 tracing::error!(%error, "an object of a current version is lost; the node joins without it");
             }
-            Err(error) if should_retry(&error) && is_served && self.has_warm_peer(peers).await => {
-                return Err(error);
-            }
+            Err(error) if is_retried(&error).await => return Err(error),
             Err(error) => tracing::warn!(%error, "warming failed; segments will be loaded on demand"),
             Ok(()) => {}
         }
@@ -155,6 +174,9 @@ impl Handover {
             && self.segment_cache.copy_active_keys(peers).await
             && let Err(error) = self.clone().warm_segments(Vec::new()).await
         {
+            if is_retried(&error).await {
+                return Err(error);
+            }
             tracing::warn!(%error, "warming failed; the segments of partition keys will be loaded on demand");
         }
         // The load bound also moves some segments between the other nodes.

@@ -18,7 +18,7 @@ const AWAITED_PURGE_INDEX: usize = 2;
 
 impl Simulation {
     /// Like [`Self::generate_upserts`], but gives some rows a vector that no other row has.
-    pub(super) fn generate_traced_upserts(&self, shape: Shape, ids: impl IntoIterator<Item = u64>) -> Write {
+    pub(crate) fn generate_traced_upserts(&self, shape: Shape, ids: impl IntoIterator<Item = u64>) -> Write {
         let (mut write, radix) = (self.generate_upserts(shape, ids), DIGIT_COORDINATES.len() as u64);
         let digit_count = TRACED_DIMENSION as u32 - 1;
         for row in write.upserts.values_mut().filter(|row| row.serial < radix.pow(digit_count)) {

@@ -130,3 +130,25 @@ fn eventual_query_on_a_collected_version_reads_the_current_one() {
         assert!(query_version().await.unwrap() > first_version);
     });
 }
+
+#[test]
+fn store_outage_refuses_only_the_queries_that_need_the_store() {
+    run_scenario(create_query_topology(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..3).await;
+        query_version(&simulation, 1).await;
+        simulation.set_store_faults(StoreFaults::outage(Duration::from_millis(5)));
+        sleep(Duration::from_secs(30)).await;
+        let count_rows = |max_staleness| {
+            simulation.call_node(1, async move |node| {
+                node.read_recent_version(&SCOPE, &[pagevec_node::ReadRequest::Count(None)], max_staleness)
+                    .await
+            })
+        };
+        for _ in 0..20 {
+            count_rows(6 * BOUND).await.unwrap();
+        }
+        let error = count_rows(BOUND).await.err().unwrap();
+        assert!(error.code == ErrorCode::StoreUnavailable && error.message.contains("the last"), "{error}");
+        simulation.call_node(1, async |node| node.get_schema(&SCOPE, Some(6 * BOUND)).await).await.unwrap();
+    });
+}

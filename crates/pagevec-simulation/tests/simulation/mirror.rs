@@ -196,3 +196,35 @@ fn indexer_without_the_mirror_proves_no_purge_until_its_marker_is_deleted() {
         simulation.wait_until_settled(NAME).await;
     });
 }
+
+#[test]
+fn unreachable_mirror_keeps_few_terms_open_and_all_settle_after_its_return() {
+    let topology = Topology { roles: vec![pagevec_node::Role::All], replica_count: 1, ..create_topology() };
+    run_scenario(topology, async |simulation| {
+        simulation.set_mirror_faults(StoreFaults::outage(Duration::from_millis(5)));
+        let names = Vec::from_iter((0..12).map(|index| &*format!("tenant-{index}").leak()));
+        for name in &names {
+            simulation.write(0, name, SHAPE, simulation.generate_upserts(SHAPE, 0..9)).await.unwrap();
+        }
+        for _restart in 0..2 {
+            sleep(3 * MINUTE).await;
+            assert!(names.iter().all(|name| simulation.get_head(name).index.is_some()));
+            // Each open term reads its head every 10 s.
+            let read_keys = Arc::new(parking_lot::Mutex::new(std::collections::BTreeSet::new()));
+            let recorded_keys = read_keys.clone();
+            drop(simulation.intercept(move |_, _, key| {
+                recorded_keys.lock().extend(key.starts_with("heads/").then(|| key.to_owned()));
+                false
+            }));
+            sleep(Duration::from_secs(11)).await;
+            // Four terms have a permit, and can pass it on within that time.
+            assert!(read_keys.lock().len() <= 8, "{} terms are open", read_keys.lock().len());
+            restart_all_nodes(&simulation).await;
+        }
+        simulation.set_mirror_faults(StoreFaults::default());
+        for name in names {
+            simulation.wait_until_settled(name).await;
+            assert_eq!(simulation.list_mirror_objects(name), simulation.list_expected_mirror_objects(name));
+        }
+    });
+}

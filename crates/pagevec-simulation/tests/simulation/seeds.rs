@@ -138,7 +138,13 @@ fn random_seeds_keep_every_invariant_with_promotions() {
     let reports = map_seeds(PROMOTION_SEED_COUNT, |seed| {
         run_seed_with_promotions(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
     });
-    for event in ["error Standby", "fenced head", "write to a fenced fleet"] {
+    for event in [
+        "error Standby",
+        "fenced head",
+        "write to a fenced fleet",
+        "proof beside a superseded fleet",
+        "search for purged vectors",
+    ] {
         assert!(
             reports.iter().any(|report| report.event_counts.contains_key(event)),
             "no seed reaches {event:?}"

@@ -60,6 +60,9 @@ fn purge_waits_for_a_superseded_node_that_can_still_upload() {
         let version = delete_and_purge(&simulation, NEW_QUERY_NODE).await;
         old_node.run_and_upload(&simulation).await;
         assert_eq!(simulation.get_head(NAME).purge.proof.erased_through_version, 0);
+        let writers =
+            simulation.call_node(NEW_QUERY_NODE, async |node| Ok(node.list_foreign_writers().await));
+        assert_eq!(writers.await.unwrap().len(), 1);
         wait_for_erasure(&simulation, version).await;
         assert!(!contains_marker(&simulation));
     });

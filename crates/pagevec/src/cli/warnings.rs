@@ -6,7 +6,7 @@ use humantime::format_duration;
 use pagevec_cluster::MemberState;
 use pagevec_node::{NodeHealth, Role};
 
-use crate::wire::{MemberStatus, NamespaceStatus, Status};
+use crate::wire::{BLOCKED_PURGE_MESSAGE, MemberStatus, NamespaceStatus, Status};
 
 const MAX_CAPACITY_RATIO: f64 = 0.7;
 const MAX_RESIDENT_RATIO: f64 = 0.95;
@@ -110,7 +110,7 @@ fn list_namespace_problems(NamespaceStatus { recall, health, .. }: &NamespaceSta
         ));
     }
     if health.is_purge_blocked {
-        problems.push("a purge waits for the release of a snapshot or an export".to_owned());
+        problems.push(BLOCKED_PURGE_MESSAGE.to_owned());
     }
     problems
 }

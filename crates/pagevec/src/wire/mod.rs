@@ -29,7 +29,7 @@ pub use query::{ParsedQuery, Projection, ResultFormat, check_row_count, parse_fi
 pub use recall::{ParsedRecall, parse_recall};
 pub use response::{JsonPiece, QueryResponse, QueryResult, ResultSummary, WireRows};
 pub use stages::convert_to_milliseconds;
-pub use status::{FailedNamespace, MemberStatus, NamespaceStatus, NodeList, Status};
+pub use status::{BLOCKED_PURGE_MESSAGE, FailedNamespace, MemberStatus, NamespaceStatus, NodeList, Status};
 pub use upserts::UpsertRows;
 pub use vector::WireVector;
 pub use write::{ParsedWrite, parse_schema_update, parse_write};

@@ -4,6 +4,10 @@ use pagevec_cluster::{Member, MemberState, Role};
 use pagevec_node::{Error, ErrorCode, NamespaceHealth, NodeHealth, RecallAlarm};
 use serde::{Deserialize, Serialize};
 
+/// Describes [`NamespaceHealth::is_purge_blocked`].
+pub const BLOCKED_PURGE_MESSAGE: &str = "a purge waits for the release of a snapshot or an export, for an import, or for a \
+    bucket that retains deleted objects. `GET /v1/namespaces/NAME/purge` names the cause";
+
 /// The cluster as one node sees it.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Status {

@@ -48,6 +48,7 @@ pub async fn list_covered_namespaces(
         let part = node.list_namespaces(&prefix, cursor.as_deref(), page_size - page.names.len()).await?;
         page.names.extend(part.names);
         page.errors.extend(part.errors);
+        page.pending_work.extend(part.pending_work);
         page.uncollected_names.extend(part.uncollected_names);
         if part.next_cursor.is_some() {
             return Ok(NamespacePage { next_cursor: part.next_cursor, ..page });

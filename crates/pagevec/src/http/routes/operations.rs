@@ -12,7 +12,7 @@ use serde_json::{Value as JsonValue, json};
 use super::namespaces::{PageParameters, list_covered_namespaces, widen_recall};
 use crate::http::state_metrics::render_state_metrics;
 use crate::http::{ApiError, ApiState, AuditLog, Authenticated, Code};
-use crate::wire::{FailedNamespace, MemberStatus, NamespaceStatus, NodeList, Status};
+use crate::wire::{BLOCKED_PURGE_MESSAGE, FailedNamespace, MemberStatus, NamespaceStatus, NodeList, Status};
 
 const DESCRIBE_CONCURRENCY: usize = 32;
 
@@ -78,10 +78,30 @@ pub async fn get_status(
             "the namespace is deleted, but its garbage collection fails, so its rows may not be erased";
         failed_namespaces.push(FailedNamespace::new(name, Error::new(ErrorCode::StoreUnavailable, message)));
     }
+    let has_pending_purge = page.pending_work.values().any(|work| work.is_purge_pending);
+    let foreign_writers = if has_pending_purge { node.list_foreign_writers().await } else { Vec::new() };
+    for (name, work) in page.pending_work {
+        let message = if failed_namespaces.iter().any(|failed| failed.id == name) {
+            continue;
+        } else if work.is_restoring {
+            "a restore is unfinished: wait for `pagevec restore`, or repeat it if it was interrupted"
+                .to_owned()
+        } else if work.is_purge_pending && !foreign_writers.is_empty() {
+            format!(
+                "a purge waits until these nodes of a superseded fleet have stopped: {}",
+                foreign_writers.join(", ")
+            )
+        } else if work.is_purge_blocked && !namespaces.iter().any(|namespace| namespace.id == name) {
+            format!("the namespace does not exist, but {BLOCKED_PURGE_MESSAGE}")
+        } else {
+            continue;
+        };
+        failed_namespaces.push(FailedNamespace::new(name, Error::new(ErrorCode::Conflict, message)));
+    }
     Ok(Json(Status {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         fleet: node.get_fleet_name().map(str::to_owned),
-        is_standby: node.is_standby(),
+        is_standby: node.confirm_standby_state().await?,
         index_memory_bytes: node.get_index_memory_bytes(),
         capacity_used_ratio: node.get_capacity_used_ratio(),
         members: node.list_members().iter().map(MemberStatus::from).collect(),
@@ -90,7 +110,7 @@ pub async fn get_status(
             .iter()
             .map(|peer| peer.http_address.to_string())
             .collect(),
-        bucket_retention: node.get_retention_service().find_bucket_retention().await?.map(str::to_owned),
+        bucket_retention: node.find_bucket_retention().await?,
         namespaces,
         failed_namespaces,
         next_cursor: page.next_cursor,

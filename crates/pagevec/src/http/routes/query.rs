@@ -54,6 +54,9 @@ pub async fn query_namespace(
             }
             query.max_staleness = None;
         }
+        if query.max_staleness.is_none() || query.snapshot_name.is_some() {
+            permit.check_store_access()?;
+        }
         let (scope, filter_bytes) =
             prepare_row_filter(&state, scope, principal.row_filter.as_ref(), &query).await?;
         answer_query(
@@ -137,7 +140,7 @@ async fn answer_query(
     if filter_bytes > MAX_INLINE_FILTER_BYTES {
         let schema = match snapshot_schema {
             Some(schema) => schema.clone(),
-            None => state.node.describe_namespace(scope).await?.schema,
+            None => state.node.get_schema(scope, query.max_staleness).await?,
         };
         let conform_ids = move || {
             let mut filters = query.requests.iter_mut().filter_map(ReadRequest::get_filter_mut);
@@ -212,6 +215,7 @@ pub async fn measure_recall(
     let audit_subject = AuditSubject::from_request(&request);
     let body = state.query_body_reader.read_body(request).await?;
     let permit = state.node.admit_query(&scope)?;
+    permit.check_store_access()?;
     let (recall, body_reservation) = body.parse(audit_subject.wrap_parser(parse_recall)).await?;
     let ParsedRecall { vector, query_count, top_k, filter, includes_ground_truth } = recall;
     let _resources = QueryResources::new(permit, body_reservation)

@@ -1,0 +1,44 @@
+//! Bounds the terms that only wait: for the record mirror, for a failing deletion, or for a superseded fleet.
+//!
+//! Each holds its validation set, and the cause usually affects all namespaces. So only a term with a permit stays open. The
+//! others end without settling, which leaves their work in the head, and begin again with a permit or after a change.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_cluster::Cluster;
+use pagevec_serving::state::Head;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+use crate::collection::purge::is_proof_due;
+
+/// A term yields its permit after this time if none is free, because the cause may have ended for another namespace.
+const PERMIT_TIME_SLICE: Duration = Duration::from_secs(60);
+
+/// Returns whether a purge of `head` gets no proof until the nodes of another fleet have stopped writing.
+pub fn is_waiting_for_other_fleet(cluster: &Cluster, head: &Head) -> bool {
+    is_proof_due(head) && !cluster.has_exclusive_write_access()
+}
+
+/// One term's claim to stay open while it is stalled.
+pub struct StallAdmission {
+    queue: Arc<Semaphore>,
+    permit: Option<(OwnedSemaphorePermit, Instant)>,
+}
+
+impl StallAdmission {
+    pub fn new(queue: Arc<Semaphore>, permit: Option<OwnedSemaphorePermit>) -> Self {
+        Self { queue, permit: permit.map(|permit| (permit, Instant::now())) }
+    }
+
+    /// Returns whether the term, which is stalled, may stay open.
+    pub fn try_admit(&mut self) -> bool {
+        if self.permit.is_none() {
+            self.permit = self.queue.clone().try_acquire_owned().ok().map(|permit| (permit, Instant::now()));
+        }
+        self.permit.as_ref().is_some_and(|(_, start)| {
+            start.elapsed() < PERMIT_TIME_SLICE || self.queue.available_permits() > 0
+        })
+    }
+}
