@@ -9,7 +9,7 @@ use serde_json::{Value as Json, json};
 use tokio::process::Command;
 
 use crate::access::{ADMIN_KEY, KeyedNode, create_entry};
-use crate::audit_records::{expect_fields, parse_records};
+use crate::audit_records::{create_log_directory, expect_fields, parse_records};
 use crate::support::{Node, Reply, create_serve_command, send_signal, start_store, wait_until};
 
 /// Returns a command that runs `command` after the shell's `statement`, with the same process id.
@@ -84,7 +84,7 @@ async fn a_change_has_a_record_although_its_node_is_stopped_or_killed() {
 async fn a_full_disk_leaves_only_whole_records() {
     use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (store, directory) = (start_store(), create_log_directory());
     let [path, rotated_path] = ["audit", "audit.1"].map(|name| directory.path().join(name));
     // A power loss has cut a line short.
     let partial_line = r#"{"timestamp":"#;

@@ -150,9 +150,14 @@ async fn no_row_is_returned_while_the_audit_log_is_blocked() {
     expect_fields(&lines.next().unwrap(), json!({"operation": "query", "outcome": "ok"}));
 }
 
+/// Returns a directory in memory. A sync on a busy disk can take longer than a response waits for its record.
+pub fn create_log_directory() -> tempfile::TempDir {
+    tempfile::tempdir_in("/dev/shm").unwrap()
+}
+
 #[tokio::test]
 async fn sighup_reopens_the_audit_log_and_a_failed_write_is_repeated() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = create_log_directory();
     let path = directory.path().join("audit.jsonl");
     let node = start_node(&["--audit-level", "metadata", "--audit-log", path.to_str().unwrap()]).await;
     write_rows(&node).await.expect_success();

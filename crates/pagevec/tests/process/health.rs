@@ -126,16 +126,22 @@ async fn a_node_that_has_not_loaded_a_namespace_reports_its_erasure_and_its_repl
 #[tokio::test]
 async fn a_committer_that_has_not_loaded_a_namespace_exports_its_pending_erasure() {
     let store = store_unerased_row().await;
-    // Without a warm list, a node that starts loads only the eight most recently written namespaces.
     let mut writer = Node::start(&store, &["--role", "query"]).await;
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     for index in 0..8 {
         writer.api.upsert_row(&format!("other-{index}"), 1).await.expect_success();
     }
     send_signal(&writer.child, Signal::TERM);
     writer.child.wait().await.unwrap();
-    let warm_list_url = format!("{}/pagevec/test/nodes/!warm", store.get_endpoint());
-    reqwest::Client::new().delete(warm_list_url).send().await.unwrap().error_for_status().unwrap();
+    // Without a warm list, a node that starts loads only the namespaces of the eight most recently stored heads.
+    let send_request = async |method, key: &str, body: Vec<u8>| {
+        let url = format!("{}/pagevec/test/{key}", store.get_endpoint());
+        let response = reqwest::Client::new().request(method, url).body(body).send().await.unwrap();
+        response.error_for_status().unwrap().bytes().await.unwrap().to_vec()
+    };
+    send_request(Method::DELETE, "nodes/!warm", Vec::new()).await;
+    for key in (0..8).map(|index| format!("heads/other-{index}!head")) {
+        send_request(Method::PUT, &key, send_request(Method::GET, &key, Vec::new()).await).await;
+    }
 
     let node = Node::start(&store, &["--role", "query"]).await;
     // This request reads only the head.

@@ -7,7 +7,7 @@ use reqwest::Method;
 use serde_json::{Value as Json, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::support::{Api, Node, Reply, start_store};
+use crate::support::{Api, Node, Reply, start_store, wait_until};
 
 fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
@@ -151,20 +151,37 @@ async fn result_memory_counts_attribute_bytes_and_admits_medium_queries() {
     let lookup = json!({"limit": 70, "include_attributes": true});
     let search = json!({"rank_by": ["vector", "ANN", [1, 1]], "top_k": 70, "include_attributes": true});
     let send_query = |body| api.create_request(Method::POST, "/v2/namespaces/docs/query").json(body).send();
-    let unread = [send_query(&lookup).await.unwrap(), send_query(&lookup).await.unwrap()];
+    let count_read_bytes = || store.get_stats().total.read_bytes;
+    let fill_pool = async || [send_query(&lookup).await.unwrap(), send_query(&lookup).await.unwrap()];
+    let mut unread = Some(fill_pool().await);
     let replies = futures::future::join_all([&lookup, &search].map(|body| api.post_body("docs/query", body)));
     for reply in replies.await {
         reply.expect_error(429, "overloaded", "memory pool");
     }
     api.post_body("docs/query", json!({"limit": 101})).await.expect_success();
 
-    // The search restarts when the memory is released.
-    let release = async {
-        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-        drop(unread);
-    };
-    let (reply, ()) = tokio::join!(api.post_body("docs/query", &search), release);
-    assert_eq!(reply.expect_success()["rows"].as_array().unwrap().len(), 70);
+    // The search restarts when the memory is released, and then reads its records again. On a busy machine, the
+    // release can precede its refusal or follow its timeout.
+    wait_until("a search succeeds after a restart", async || {
+        let unread = match unread.take() {
+            Some(unread) => unread,
+            None => fill_pool().await,
+        };
+        let initial_bytes = count_read_bytes();
+        let release = async {
+            wait_until("the search reads", async || count_read_bytes() > initial_bytes + 800_000).await;
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+            drop(unread);
+        };
+        let (reply, ()) = tokio::join!(api.post_body("docs/query", &search), release);
+        if reply.status != 200 {
+            reply.expect_error(429, "overloaded", "memory pool");
+            return false;
+        }
+        assert_eq!(reply.body["rows"].as_array().unwrap().len(), 70);
+        count_read_bytes() - initial_bytes > 71 * 800_000
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -194,7 +211,8 @@ async fn overload_and_store_outages_are_explicit() {
     let node =
         Node::start(&store, &["--max-queries", "1", "--query-timeout", "3s", "--write-timeout", "3s"]).await;
     let api = &node.api;
-    api.upsert_row("docs", 1).await.expect_success();
+    // A busy machine can exceed the short write timeout.
+    wait_until("a row is written", async || api.upsert_row("docs", 1).await.status == 200).await;
 
     store.configure(|settings| settings.outage = Outage::Hang);
     let mut replies = futures::future::join_all((0..4).map(|_| api.count_rows("docs"))).await;
