@@ -330,10 +330,9 @@ proptest! {
     }
 }
 
-#[test]
-fn typical_columns_take_few_bytes_per_row() {
+/// Returns the bytes per row of typical columns and ids: their limit, their size, and the part of it that is the index.
+fn measure_typical_columns() -> Vec<(String, [f64; 3])> {
     const ROW_COUNT: usize = 100_000;
-    const MAX_INDEX_BYTES: usize = ROW_COUNT * 6 / 5;
     let mut random = StdRng::seed_from_u64(0);
     let draw_name =
         |random: &mut StdRng, count| Value::Text(format!("name-{}", random.random_range(0..count)));
@@ -349,20 +348,39 @@ fn typical_columns_take_few_bytes_per_row() {
             ])
         })
         .collect();
+    let divide = |byte_count: usize| byte_count as f64 / ROW_COUNT as f64;
+    let mut sizes = Vec::new();
     for (column, limit) in AttributeColumn::build_all(&rows).iter().zip([4.8, 2.1, 1.1, 8.1, 4.1]) {
-        assert!(column.get_index_memory_bytes() <= MAX_INDEX_BYTES, "{}", column.get_name());
-        let actual = (column.get_memory_bytes() - column.get_index_memory_bytes()) as f64 / ROW_COUNT as f64;
-        assert!(
-            actual <= limit,
-            "{} takes {actual} bytes per row, expected at most {limit}",
-            column.get_name()
-        );
+        let (total, index) = (divide(column.get_memory_bytes()), divide(column.get_index_memory_bytes()));
+        sizes.push((column.get_name().to_owned(), [limit, total, index]));
     }
     let ids: Vec<RowId> =
         (0..ROW_COUNT as u64).map(|index| RowId::Integer((1 << 50) + index * 40_000)).collect();
     let ids = IdColumn::build(&ids);
-    assert!(ids.get_index_memory_bytes() <= MAX_INDEX_BYTES);
-    assert!(ids.get_memory_bytes() - ids.get_index_memory_bytes() <= ROW_COUNT * 4 + size_of::<IdColumn>());
+    let byte_counts =
+        [ROW_COUNT * 4 + size_of::<IdColumn>(), ids.get_memory_bytes(), ids.get_index_memory_bytes()];
+    sizes.push(("id".to_owned(), byte_counts.map(divide)));
+    sizes
+}
+
+#[test]
+fn typical_columns_take_few_bytes_per_row_beside_a_small_index() {
+    for (name, [limit, total, index]) in measure_typical_columns() {
+        assert!(index <= 1.2, "the index of {name} takes {index} bytes per row");
+        assert!(total <= limit + index, "{name} takes {total} bytes per row, expected {limit} and {index}");
+    }
+}
+
+/// A known issue: the range index of a column adds up to 1.2 bytes per row.
+#[test]
+#[should_panic(expected = "exceeds its limit with its index")]
+fn typical_columns_take_few_bytes_per_row() {
+    for (name, [limit, total, _]) in measure_typical_columns() {
+        assert!(
+            total <= limit,
+            "{name} exceeds its limit with its index: {total} bytes per row, not {limit}"
+        );
+    }
 }
 
 #[test]

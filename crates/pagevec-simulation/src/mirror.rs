@@ -74,14 +74,19 @@ impl Simulation {
             .collect()
     }
 
-    /// Panics unless the mirror has the expected keys and lengths. Only a query finds other damage.
+    /// Panics unless the mirror has the expected keys and bytes. An object may keep injected damage of its
+    /// expected length, which only a query finds.
     pub(crate) fn assert_mirror_is_filled(&self, name: &str) {
-        let list_lengths = |objects: BTreeMap<_, Bytes>| {
-            Vec::from_iter(objects.into_iter().map(|(key, bytes)| (key, bytes.len())))
+        let list_lengths = |objects: &BTreeMap<String, Bytes>| {
+            Vec::from_iter(objects.iter().map(|(key, bytes)| (key.clone(), bytes.len())))
         };
-        let expected_lengths = list_lengths(self.list_expected_mirror_objects(name));
-        assert_eq!(list_lengths(self.list_mirror_objects(name)), expected_lengths, "the mirror of {name}");
-        if !expected_lengths.is_empty() {
+        let (stored, expected) = (self.list_mirror_objects(name), self.list_expected_mirror_objects(name));
+        assert_eq!(list_lengths(&stored), list_lengths(&expected), "the mirror of {name}");
+        for (key, bytes) in &stored {
+            let is_valid = *bytes == expected[key] || self.damaged_mirror_objects.lock().contains(&bytes[..]);
+            assert!(is_valid, "{key} has neither the bytes of its part nor injected damage");
+        }
+        if !expected.is_empty() {
             self.count_event("filled mirror");
         }
     }
@@ -108,6 +113,7 @@ impl Simulation {
                             (length, true) => damaged.truncate(random.draw_index(length)),
                             (length, false) => damaged[random.draw_index(length)] ^= 1,
                         }
+                        self.damaged_mirror_objects.lock().insert(damaged.clone());
                         Some(damaged)
                     });
                 }

@@ -1,6 +1,6 @@
 //! The state of one simulation, and its checks of convergence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -37,6 +37,8 @@ pub struct Simulation {
     pub(crate) delayed_attempts: Mutex<JoinSet<()>>,
     /// That of the nodes that start next.
     pub(crate) mirror_location: Mutex<Option<&'static str>>,
+    /// Every content that a fault has given to an object of the mirror.
+    pub(crate) damaged_mirror_objects: Mutex<BTreeSet<Vec<u8>>>,
     next_serial: AtomicU64,
 }
 
@@ -44,6 +46,7 @@ impl Simulation {
     pub(crate) async fn start(random: Random, topology: Topology) -> Arc<Self> {
         let simulation = Arc::new(Self {
             mirror_location: Mutex::new(topology.mirror_location),
+            damaged_mirror_objects: Mutex::default(),
             topology,
             bucket: Bucket::new(random.clone()),
             network: MemoryNetwork::new(Duration::from_millis(1)),

@@ -333,6 +333,14 @@ impl Simulation {
         Ok(())
     }
 
+    /// Writes first, because an upload that arrives after the last collection stays until the next write.
+    async fn check_collection(&self, index: usize, name: &'static str) {
+        self.write(index, name, self.choose_shape(name), Write::default()).await.unwrap();
+        sleep(self.topology.indexer.max_listing_delay).await;
+        self.wait_until_settled(name).await;
+        self.assert_no_garbage(name);
+    }
+
     async fn check_recovery(&self) {
         sleep(DRAIN_DURATION).await;
         self.wait_until_ready().await;
@@ -365,14 +373,11 @@ impl Simulation {
                 self.check_purge_progress(index, name).await;
             }
             self.check_purge_completion(name).await;
+            self.check_collection(index, name).await;
             if self.topology.mirror_location.is_some() {
                 sleep(MIRROR_REPAIR_DURATION).await;
+                self.check_collection(index, name).await;
             }
-            // An upload that arrives after the last collection stays until the next write.
-            self.write(index, name, self.choose_shape(name), Write::default()).await.unwrap();
-            sleep(self.topology.indexer.max_listing_delay).await;
-            self.wait_until_settled(name).await;
-            self.assert_no_garbage(name);
             self.assert_mirror_is_filled(name);
         }
         let get_fleet_hash = |name| Some(self.get_head(name).index.as_ref()?.placement?.goal?.fleet_hash);

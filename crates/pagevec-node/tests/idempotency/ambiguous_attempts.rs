@@ -282,7 +282,10 @@ async fn a_false_positive_of_an_earlier_archive_does_not_require_a_lost_one() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the lost archive has no equal retry")]
 async fn a_false_positive_of_a_lost_archive_does_not_fail_a_write() {
-    send_write_after_archive_loss(0).await.expect("the lost archive has no equal retry");
+    match send_write_after_archive_loss(0).await {
+        Err(ErrorCode::VersionRetired) => panic!("the lost archive has no equal retry, but fails the write"),
+        result => _ = result.unwrap(),
+    }
 }
 
 #[tokio::test(start_paused = true)]

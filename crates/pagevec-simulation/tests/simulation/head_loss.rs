@@ -461,7 +461,11 @@ fn writes_succeed_while_the_store_blocks_the_marker() {
         let failing_requests = Some((is_marker as _, Duration::from_secs(30)));
         simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
         let result = simulation.write(0, NAME, SHAPE, Write::from_deletes([0])).await;
-        result.expect("a blocked marker fails a write");
+        if let Err(error) = result {
+            let is_timeout = error.code == ErrorCode::OutcomeUnknown && error.message.contains("within 30s");
+            assert!(is_timeout, "{error}");
+            panic!("a blocked marker fails a write: {error}");
+        }
     });
 }
 

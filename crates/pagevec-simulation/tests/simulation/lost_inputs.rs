@@ -154,10 +154,11 @@ fn new_node_serves_a_namespace_whose_lost_top_layers_its_peers_hold() {
         simulation.restart_node(1);
         simulation.wait_until_ready().await;
         assert_eq!(simulation.count_rows(0, NAME, None).await, Ok(100));
-        assert_eq!(
-            simulation.count_rows(1, NAME, None).await,
-            Ok(100),
-            "a new node cannot open the namespace"
-        );
+        match simulation.count_rows(1, NAME, None).await {
+            Err(error) if error.code == ErrorCode::CorruptData => {
+                panic!("a new node cannot open the namespace: {error}")
+            }
+            result => assert_eq!(result, Ok(100)),
+        }
     });
 }

@@ -108,6 +108,16 @@ fn compaction_keeps_the_patches_of_a_flush_whose_reply_is_outstanding() {
     });
 }
 
+/// A known issue: the compaction does not wait for that reply, so it writes its overlay twice.
+#[test]
+#[should_panic(expected = "late patches were resolved again")]
+fn compaction_resolves_late_patches_once_while_the_reply_to_a_flush_is_outstanding() {
+    run_scenario(Topology::default(), async |simulation| {
+        let resolution_count = flush_patches_during_compaction(&simulation, Duration::ZERO).await;
+        assert_eq!(resolution_count, 1, "late patches were resolved again");
+    });
+}
+
 #[test]
 fn purge_erases_overwritten_values_from_records_and_overlays() {
     run_scenario(Topology::default(), async |simulation| {

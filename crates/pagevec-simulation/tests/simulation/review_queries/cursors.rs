@@ -1,5 +1,7 @@
 //! Pages that continue a cursor.
 
+use std::sync::LazyLock;
+
 use pagevec_index::ValueKey;
 use pagevec_simulation::PageHistory;
 
@@ -99,14 +101,28 @@ async fn pages_return_each_copy_of_a_vector_once() {
     assert!(history.rows[..450].iter().all(|row| row.vector.as_ref() == Some(&vector)));
 }
 
-#[tokio::test(start_paused = true)]
-async fn fifth_page_keeps_its_recall() {
+/// The totals of the first `query_count` queries of one kind.
+#[derive(Clone, Copy, Debug)]
+struct PageTotals {
+    top_k: usize,
+    query_count: usize,
+    /// The rows of the exact fifth pages that were returned.
+    found_count: usize,
+    read_bytes: [u64; 5],
+}
+
+/// For three kinds of query, the totals after four and after eight queries.
+static PAGE_TOTALS: LazyLock<Vec<PageTotals>> = LazyLock::new(read_five_pages);
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn read_five_pages() -> Vec<PageTotals> {
     let random = &Random::new(13);
     let archive = &start_with_chunked_documents(random).await;
+    let mut all_totals = Vec::new();
     for (top_k, group_limit) in [(10, limit_per_document(1)), (20, limit_per_document(3)), (100, None)] {
         let mut read_bytes = [0; 5];
         let mut found_count = 0;
-        for _ in 0..8 {
+        for query_count in 1..=8 {
             let vector = draw_vector(random, &[0.0; SHAPE.dimension], 1.0);
             let request = create_search(&vector, top_k);
             let request = ReadRequest::Search { request, offset: 0, group_limit: group_limit.clone() };
@@ -117,10 +133,47 @@ async fn fifth_page_keeps_its_recall() {
             let expected = rank_rows(SHAPE, archive.rows.values(), &vector, group_limit.as_ref());
             let fifth_page = expected[4 * top_k..5 * top_k].iter();
             found_count += fifth_page.filter(|(_, row)| history.rows.contains(row)).count();
+            if query_count % 4 == 0 {
+                all_totals.push(PageTotals { top_k, query_count, found_count, read_bytes });
+            }
         }
-        println!("top_k {top_k}: {found_count} of {} rows, bytes by page {read_bytes:?}", 8 * top_k);
-        assert!(found_count as f64 >= 0.95 * (8 * top_k) as f64);
     }
+    all_totals
+}
+
+fn assert_fifth_page_recall(query_count: usize) {
+    for totals in PAGE_TOTALS.iter().filter(|totals| totals.query_count == query_count) {
+        let recall = totals.found_count as f64 / (query_count * totals.top_k) as f64;
+        assert!(recall >= 0.95, "the recall of the fifth page is below 0.95: {totals:?}");
+    }
+}
+
+fn assert_fifth_page_cost(max_ratio: u64) {
+    for totals @ PageTotals { read_bytes, .. } in PAGE_TOTALS.iter().filter(|totals| totals.query_count == 8)
+    {
+        assert!(
+            read_bytes[4] <= max_ratio * read_bytes[0],
+            "the fifth page reads over {max_ratio} times the bytes of the first: {totals:?}"
+        );
+    }
+}
+
+#[test]
+fn fifth_page_keeps_its_recall() {
+    assert_fifth_page_recall(8);
+}
+
+#[test]
+fn fifth_page_keeps_its_recall_on_four_queries() {
+    assert_fifth_page_recall(4);
+}
+
+/// A known issue: the rows of a later page are farther apart, and harder to tell from the next ones.
+#[test]
+#[should_panic(expected = "the fifth page reads over 2 times the bytes of the first")]
+fn fifth_page_reads_at_most_twice_the_bytes_of_the_first() {
+    assert_fifth_page_cost(4);
+    assert_fifth_page_cost(2);
 }
 
 #[tokio::test(start_paused = true)]

@@ -62,11 +62,37 @@ async fn search_documents(
     totals
 }
 
+async fn start_with_documents(random: &Random) -> Archive {
+    let rows = (0..1500).flat_map(|document| create_chunks(random, document)).collect();
+    Archive::start(rows, |config| config.indexer.max_run_row_count = 6000).await
+}
+
+/// Returns the bytes that each of five pages of 50 documents reads, by cursor.
+async fn measure_page_bytes(archive: &Archive, vector: &[f32]) -> Vec<u64> {
+    let request = create_search(vector, 50);
+    let request = ReadRequest::Search { request, offset: 0, group_limit: limit_per_document(1) };
+    let mut history = PageHistory::default();
+    let mut page_bytes = Vec::new();
+    for page_index in 0..5 {
+        page_bytes.push(archive.add_page(&mut history, &request, page_index).await.store_read_bytes);
+    }
+    page_bytes
+}
+
+/// A known issue. The next test limits the same query to three times those bytes.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the fifth page reads over 2 times the bytes of the first")]
+async fn fifth_page_of_one_plan_reads_at_most_twice_the_bytes_of_the_first() {
+    let random = &Random::new(21);
+    let archive = start_with_documents(random).await;
+    let bytes = measure_page_bytes(&archive, &draw_vector(random, &[0.0; SHAPE.dimension], 1.0)).await;
+    assert!(bytes[4] <= 2 * bytes[0], "the fifth page reads over 2 times the bytes of the first: {bytes:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_plan_reads_few_bytes_and_follows_unindexed_writes() {
     let random = &Random::new(21);
-    let rows = (0..1500).flat_map(|document| create_chunks(random, document)).collect();
-    let mut archive = Archive::start(rows, |config| config.indexer.max_run_row_count = 6000).await;
+    let mut archive = start_with_documents(random).await;
     let vectors = Vec::from_iter((0..8).map(|_| draw_vector(random, &[0.0; SHAPE.dimension], 1.0)));
     let first_page = search_documents(&archive, &vectors, &create_search(&[], 50), 0).await;
     let fifth_page = search_documents(&archive, &vectors, &create_search(&[], 250), 200).await;
@@ -77,13 +103,7 @@ async fn one_plan_reads_few_bytes_and_follows_unindexed_writes() {
     let separate_searches = search_documents(&archive, &vectors, &request, 0).await;
     assert!(3 * first_page.read_bytes <= 2 * separate_searches.read_bytes);
 
-    let request = create_search(&vectors[0], 50);
-    let request = ReadRequest::Search { request, offset: 0, group_limit: limit_per_document(1) };
-    let mut history = PageHistory::default();
-    let mut page_bytes = Vec::new();
-    for page_index in 0..5 {
-        page_bytes.push(archive.add_page(&mut history, &request, page_index).await.store_read_bytes);
-    }
+    let page_bytes = measure_page_bytes(&archive, &vectors[0]).await;
     // The rows of a later page are farther apart, and harder to tell from the next ones.
     assert!(page_bytes[4] <= 3 * page_bytes[0], "{page_bytes:?}");
 
