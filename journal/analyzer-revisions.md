@@ -28,3 +28,16 @@ The options have a `revision`. Revision 0 is unchanged. Revision 1 is the defaul
 | Old attributes | Upgraded on request | An automatic backfill would answer text queries with 409 after each upgrade, for as long as an import takes |
 
 The options were compared by counterexample. Only the chosen ones were built. A first encoding skipped the field by a serde attribute, which positional messages cannot decode.
+
+## Cost
+
+One index of rows with 200 words, built three times in release mode on a busy machine. The text is 4 MB of English documentation, and the times are all three runs.
+
+| Options | Build, revision 0: ms | Build, revision 1: ms | Stored KB, 0 and 1 | Testing 2,000 values one by one: ms, 0 and 1 |
+|---|---|---|---|---|
+| Default | 150, 145, 145 | 155, 152, 153 | 1,901; 1,902 | 25; 31 |
+| `stemming` | 190, 188, 188 | 348, 338, 338 | 1,774; 3,146 | 130; 245 |
+| `remove_stopwords` | 136, 136, 132 | 177, 191, 259 | 1,715; 1,727 | 28; 222 |
+
+The last column creates an analyzer per value, as an export's filter does, so its cache of words is always empty. Transliterated to Cyrillic, the default index took 280 to 337 ms instead of 436 to 441.
+On 15 MB of random words, the peak memory with `stemming` is 13.5 times the text instead of 6.8, so builds reserve 16 times.

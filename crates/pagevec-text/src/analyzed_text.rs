@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use pagevec_error::unwind_if_cancelled;
+
 use crate::analyzer::{Analyzer, STRING_POSITION_GAP};
 use crate::{AnalyzerOptions, TokenQuery};
 
@@ -58,6 +60,7 @@ impl<'a> ValueAnalyzer<'a> {
         let (mut characters, mut occurrences) = (String::new(), Vec::new());
         let (mut token_count, mut end_position) = (0, 0);
         for text in strings {
+            unwind_if_cancelled();
             let start_position = end_position;
             token_count += analyzer.visit_terms(text, |term, offset| {
                 let position = start_position + offset;

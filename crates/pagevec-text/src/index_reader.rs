@@ -6,6 +6,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
+use pagevec_error::unwind_if_cancelled;
 use tantivy::directory::OwnedBytes;
 use tantivy::index::SegmentId;
 use tantivy::postings::{Postings, SegmentPostings, TermInfo};
@@ -281,6 +282,7 @@ impl TextIndex {
     ) -> Result<Vec<u64>, IndexError> {
         let mut words = vec![0u64; self.row_count.div_ceil(64) as usize];
         for term in terms {
+            unwind_if_cancelled();
             let mut postings = self.open_postings(&term, IndexRecordOption::Basic, source)?;
             let mut row = postings.doc();
             while row < self.row_count.min(TERMINATED) {
@@ -304,6 +306,7 @@ impl TextIndex {
             term_sets.iter().map(|terms| terms.iter().map(open_term).collect()).collect::<Result<_, _>>()?;
         let mut set_positions = vec![Vec::new(); term_sets.len()];
         for (word, first_row) in words.iter_mut().zip((0..).step_by(64)) {
+            unwind_if_cancelled();
             let mut remaining_bits = *word;
             while remaining_bits != 0 {
                 let offset = remaining_bits.trailing_zeros();
