@@ -910,7 +910,7 @@ components:
             properties:
               type: {type: string}
               filterable: {type: boolean}
-              partition_key: {type: boolean, description: "Also stores the rows by this attribute. false changes nothing"}
+              partition_key: {type: boolean, description: "Also stores the rows by this attribute. false gets 400 once it is enabled, as for the text options"}
               ann: {const: true}
               full_text_search: {oneOf: [type: boolean, $ref: "#/components/schemas/FullTextSearch"]}
               glob: {type: boolean}
@@ -925,6 +925,7 @@ components:
         case_sensitive: {type: boolean, default: false}
         ascii_folding: {type: boolean, default: false}
         max_token_length: {type: integer, minimum: 1, maximum: 255, default: 39}
+        revision: {type: integer, minimum: 0, maximum: 1, description: "Of the analyzer. By default 1, or that of the existing index"}
         tokenizer: {const: word_v4}
         k1: {const: 1.2}
         b: {const: 0.75}

@@ -320,3 +320,27 @@ fn repeated_prefix_reads_no_postings_again() {
     }
     assert_eq!(match_prefix("abc", &body), Some(vec![u64::MAX]));
 }
+
+/// Stored indexes have these terms and positions. A change, also by a dependency, needs a new revision.
+#[test]
+fn index_of_each_revision_never_changes() {
+    let hash_indexes = |revision| {
+        let mut hasher = xxhash_rust::xxh3::Xxh3::new();
+        for (language, sentence, forms) in LANGUAGES {
+            let uppercase = sentence.to_uppercase();
+            let rows = [[sentence, &uppercase], forms, ["conﬁden\u{AD}tial® don’t", "İ 10² 👍 本契約"]];
+            for option in ["stemming", "remove_stopwords", "case_sensitive"] {
+                for ascii_folding in [false, true] {
+                    let fields = json!({"language": language, option: true, "ascii_folding": ascii_folding});
+                    let options = create_options(fields, revision);
+                    if options.check_consistency().is_ok() {
+                        let index = build_index(options, rows.iter().map(|strings| strings.iter().copied()));
+                        hasher.update(&postcard::to_stdvec(&index).unwrap());
+                    }
+                }
+            }
+        }
+        hasher.digest()
+    };
+    assert_eq!([0, 1].map(hash_indexes), [13222845035204776943, 16425384667698245482]);
+}
