@@ -47,6 +47,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [The cost of a filter's matches](filter-matches.md)
 - [One executor for all reads](query-executor.md)
 - [Text indexes](text-indexes.md)
+- [Revisions of the analyzer](analyzer-revisions.md)
 - [Keyword ranking](keyword-ranking.md)
 - [Reading the partitioned layout](partitioned-reads.md)
 - [Cursors](cursors.md)
@@ -117,7 +118,10 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Imports are identified by their content](import-receipts.md)
 - [Spaces and number notations in CSV](csv-spaces.md)
 - [Changes between versions, and exports of a filter](changes-between-versions.md)
+- [Ambiguous files are refused](ambiguous-files.md)
+- [Receipts for sampled rows](overlapping-imports.md)
 - [Backups and restores](backups.md)
+- [Proving that a cluster continues a backup](backup-histories.md)
 
 ## Placement
 
@@ -149,6 +153,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Metrics and warnings for the promises](monitoring.md)
 - [Audit lines](audit-lines.md)
 - [Keys with actions and filters, and audit records](keys-and-audit.md)
+- [Keys and audit records follow the parsed operation](operation-authorization.md)
 
 ## Stored format and code structure
 

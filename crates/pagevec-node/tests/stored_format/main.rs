@@ -12,6 +12,7 @@ mod features;
 mod format_3;
 mod generator;
 mod head_copies;
+mod history;
 mod interrupted_work;
 mod log_uploads;
 mod mirror;

@@ -39,12 +39,19 @@ async fn stored_promotion_selects_the_active_fleet() {
     assert!(head.promotion_number == 1 && head.features.writer.contains("promotions"));
     let mut expected = Table::new();
     apply_write(&mut expected, FIXTURE, &INITIAL_WRITE);
-    for (standby_name, expected_code) in
-        [(Some("other"), Some(ErrorCode::Standby)), (Some(FLEET_NAME), None), (None, None)]
-    {
+    // The stored fleet has an earlier protocol version, so only a fleet that this release promotes can be joined by name.
+    for (standby_name, is_promoted, expected_code) in [
+        (Some("other"), false, Some(ErrorCode::Standby)),
+        (None, false, None),
+        (Some("other"), true, None),
+        (Some("other"), false, None),
+    ] {
         deployment.standby_name = standby_name;
         let node = deployment.start_query_node().await;
         assert_eq!(node.get_fleet_name(), standby_name.or(Some(FLEET_NAME)));
+        if is_promoted {
+            node.promote_fleet(None).await.unwrap();
+        }
         let result = node.write(&Scope::anonymous(FIXTURE.name), FIXTURE.create_request(&LATER_WRITE)).await;
         assert_eq!(result.err().map(|error| error.code), expected_code);
         if expected_code.is_none() {

@@ -1,4 +1,4 @@
-//! The bucket `feature_text_indexes`. Its runs and its log have every kind of text section, and `title` is backfilled.
+//! The buckets `feature_text_indexes` and `feature_analyzer_revisions`, of the revisions 0 and 1. Their runs and logs have every kind of text section, and `title` is backfilled.
 //!
 //! The expected rows follow from their numbers, so a dependency that tokenizes or encodes differently fails the test.
 
@@ -8,6 +8,7 @@ use serde_json::{Value as Json, json};
 use super::*;
 
 const DIRECTORY_NAME: &str = "feature_text_indexes";
+const REVISION_1_DIRECTORY_NAME: &str = "feature_analyzer_revisions";
 const FIXTURE: &Fixture = &FIXTURES[1];
 const INDEXED_ROW_COUNT: u64 = 60;
 const ROW_COUNT: u64 = 70;
@@ -61,7 +62,7 @@ async fn write_fixture() {
     let filter = json!(["title", "Glob", format!("*/{DELETED_ROW_NUMBER}.eml")]);
     request.delete_filter = Some(Filter::from_json(&filter).unwrap());
     node.write(&scope, request).await.unwrap();
-    deployment.save_directory(DIRECTORY_NAME).await;
+    deployment.save_directory(REVISION_1_DIRECTORY_NAME).await;
 }
 
 async fn check_text_filters(node: &Arc<Node>) {
@@ -97,9 +98,14 @@ async fn check_text_filters(node: &Arc<Node>) {
 
 #[tokio::test(start_paused = true)]
 async fn stored_text_indexes_are_read_and_compacted() {
-    let deployment = Deployment::load_directory(DIRECTORY_NAME, "").await;
+    check_stored_text_indexes(DIRECTORY_NAME, "text_indexes").await;
+    check_stored_text_indexes(REVISION_1_DIRECTORY_NAME, "analyzer_revisions").await;
+}
+
+async fn check_stored_text_indexes(directory_name: &str, feature: &str) {
+    let deployment = Deployment::load_directory(directory_name, "").await;
     let (head, stored_manifest) = read_state(&deployment.store, FIXTURE.name).await;
-    assert!(head.log.len() == 1 && head.features.reader.contains("text_indexes"));
+    assert!(head.log.len() == 1 && head.features.reader.contains(feature));
     assert!(head.schema.as_ref().unwrap().list_backfilled_indexes().keys().eq(["title"]));
     let node = deployment.start_query_node().await;
     check_text_filters(&node).await;
