@@ -360,7 +360,9 @@ impl Store {
         key: &str,
         priority: Priority,
     ) -> Result<Option<(Bytes, ObjectVersion)>, StoreError> {
-        Ok(self.get_with_modification_time(key, priority).await?.map(|(bytes, version, _)| (bytes, version)))
+        // Boxed, because the futures of a node's startup would otherwise exceed the compiler's depth limit.
+        let object = Box::pin(self.get_with_modification_time(key, priority)).await?;
+        Ok(object.map(|(bytes, version, _)| (bytes, version)))
     }
 
     /// Like [`Store::get`], with [`ObjectEntry::last_modified_ms`]. That is 0 if the store sends none.
