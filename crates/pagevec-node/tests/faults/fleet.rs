@@ -90,7 +90,7 @@ impl Fleet {
     }
 
     pub async fn start_with_seed(node_count: usize, traffic: Traffic, seed: u64) -> Self {
-        Self::start_with_settings(node_count, traffic, seed, FleetSettings::default()).await
+        Box::pin(Self::start_with_settings(node_count, traffic, seed, FleetSettings::default())).await
     }
 
     pub async fn start_with_settings(
