@@ -7,6 +7,12 @@ import pytest
 from local_cluster import Cluster
 
 
+def pytest_configure(config):
+    config.addinivalue_line(
+        "markers", "wall_clock: its clients keep a pace, so CI runs it after all other tests"
+    )
+
+
 @pytest.fixture
 def cluster():
     with tempfile.TemporaryDirectory(prefix="pagevec-known-issue-") as directory:

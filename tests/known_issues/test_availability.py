@@ -4,7 +4,8 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from local_cluster import build_upserts, generate_vectors
+import pytest
+from local_cluster import build_upserts, create_stopwatch, generate_vectors
 
 
 class ThroughputCollapsed(Exception):
@@ -31,6 +32,7 @@ def send_searches(nodes, queries, rate, duration_s):
     return [end_s for status, end_s in (future.result() for future in futures) if status == 200]
 
 
+@pytest.mark.wall_clock
 def test_fleet_keeps_half_of_its_throughput_on_a_saturated_store_link(cluster):
     rate, queries = 60, generate_vectors(2000, 128, seed=2)
     nodes = cluster.start_nodes(16, "query", memory_mib=64)
@@ -43,13 +45,15 @@ def test_fleet_keeps_half_of_its_throughput_on_a_saturated_store_link(cluster):
 
     send_searches(nodes, queries, rate, 5)
     initial_bytes = count_read_bytes()
-    send_searches(nodes, queries, rate, 5)
+    # It equals `rate`, unless the machine is too busy to serve that. The demand is then lower too.
+    normal_rate = len(send_searches(nodes, queries, rate, 5)) / 5
+    assert normal_rate > 0
     demand_bytes_per_s = (count_read_bytes() - initial_bytes) / 5
     cluster.configure_store(client_bytes_per_second=int(0.8 * demand_bytes_per_s))
     success_rate = sum(10 <= end_s < 40 for end_s in send_searches(nodes, queries, rate, 40)) / 30
-    if success_rate < rate / 2:
+    if success_rate < normal_rate / 2:
         raise ThroughputCollapsed(
-            f"{success_rate:.0f} of {rate} queries/s succeed on a link with 80% of the demand"
+            f"{success_rate:.0f} of {normal_rate:.0f} queries/s succeed on a link with 80% of the demand"
         )
 
 
@@ -65,19 +69,27 @@ def test_silent_replicas_delay_neither_counts_nor_upserts(cluster):
     for node in other_nodes:
         node.process.send_signal(signal.SIGSTOP)
 
-    def measure_duration(path, body):
-        start_time = time.monotonic()
-        committer.send_request("POST", path, body)
-        return time.monotonic() - start_time
+    def send_timed_request(path, body):
+        read_seconds = create_stopwatch(committer, cluster.store)
+        return committer.send_request("POST", path, body), read_seconds()
 
     with ThreadPoolExecutor(2) as pool:
         count = pool.submit(
-            measure_duration, "/v2/namespaces/docs/query", {"aggregate_by": {"count": ["Count"]}}
+            send_timed_request, "/v2/namespaces/docs/query", {"aggregate_by": {"count": ["Count"]}}
         )
-        pool.submit(measure_duration, "/v2/namespaces/docs", {"delete_by_filter": ["id", "Lt", 1000]})
+        deletion = pool.submit(
+            send_timed_request, "/v2/namespaces/docs", {"delete_by_filter": ["id", "Lt", 1000]}
+        )
         time.sleep(0.3)
-        upsert_s = measure_duration("/v2/namespaces/docs", build_upserts([5000], vectors[:1]))
-    if count.result() > 3 or upsert_s > 4:
+        upsert, upsert_s = send_timed_request("/v2/namespaces/docs", build_upserts([5000], vectors[:1]))
+    count_response, count_s = count.result()
+    assert upsert.status == 200, upsert
+    # The committer has too little memory for all segments.
+    assert count_response.body.get("code") == "node_unreachable", count_response
+    # The deletion is repeated, and succeeds if the silent nodes expire before its timeout.
+    body = deletion.result()[0].body
+    assert body.get("rows_deleted") == 1000 or body.get("code") == "node_unreachable", body
+    if count_s > 3 or upsert_s > 4:
         raise RequestWaitedForSilentReplicas(
-            f"a count took {count.result():.1f} s and an upsert {upsert_s:.1f} s; expected about 2 s"
+            f"a count took {count_s:.1f} s and an upsert {upsert_s:.1f} s; expected about 2 s"
         )

@@ -30,7 +30,7 @@ def test_idle_connections_release_the_buffers_of_large_headers(cluster):
             with contextlib.suppress(OSError, http.client.HTTPException):
                 connection.request("POST", "/v2/namespaces/docs/query", body, headers)
                 connection.getresponse().read()
-        if not poll_condition(lambda: node.read_memory_mib() - initial_mib <= limit_mib, 5):
+        if not poll_condition(lambda: node.read_memory_mib() - initial_mib <= limit_mib, 5, node):
             raise IdleConnectionsRetainedBuffers(
                 f"{connection_count} idle connections retain {node.read_memory_mib() - initial_mib} MiB"
             )
@@ -55,12 +55,13 @@ def test_connections_that_stall_in_small_bodies_stay_within_the_headroom(cluster
             connection = http.client.HTTPConnection("127.0.0.1", node.port, timeout=SETUP_TIMEOUT_S)
             connections.callback(connection.close)
             connection.request("POST", "/v2/namespaces/docs/query", b" " * 16_000, headers)
-        if poll_condition(lambda: node.read_memory_mib() - initial_mib > limit_mib, 30):
+        if poll_condition(lambda: node.read_memory_mib() - initial_mib > limit_mib, 30, node):
             raise StalledBodiesExceededHeadroom(
                 f"{connection_count} stalled connections hold {node.read_memory_mib() - initial_mib} MiB"
             )
 
 
+@pytest.mark.wall_clock
 def test_slow_writes_that_hold_every_permit_do_not_block_a_query(cluster):
     """The uploads progress until the query is answered, and the test fails before they complete."""
     connection_count, step_count, step_bytes = 1024, 45, 2200

@@ -3,15 +3,14 @@
 import re
 
 import pytest
-from local_cluster import SETUP_TIMEOUT_S, generate_vectors, wait_until
+from local_cluster import SETUP_TIMEOUT_S, generate_vectors, poll_condition, wait_until
 
 
 class StatusMissedLostRun(Exception):
     pass
 
 
-# Not strict, because any transient warning also fails the command.
-@pytest.mark.xfail(raises=StatusMissedLostRun, strict=False)
+@pytest.mark.xfail(raises=StatusMissedLostRun, strict=True)
 def test_status_check_fails_while_a_run_is_lost(cluster):
     node, vectors = cluster.start_node("query", "--replicas=1"), generate_vectors(20_000, 64)
     cluster.start_node("indexer", "--replicas=1")
@@ -29,5 +28,6 @@ def test_status_check_fails_while_a_run_is_lost(cluster):
     assert any(node.send_search(vector).body.get("code") == "corrupt_data" for vector in vectors[:20]), (
         listing
     )
-    if is_status_healthy():
+    # A transient warning also fails the command, but only that of the loss persists.
+    if poll_condition(is_status_healthy, 60, *cluster.servers):
         raise StatusMissedLostRun("status --check exits with 0 although a search got corrupt_data")

@@ -52,40 +52,55 @@ def test_committer_receives_forwarded_writes_within_its_memory(cluster):
     nodes = cluster.start_nodes(8, "query", memory_mib=memory_mib)
     nodes[0].write_rows(build_upserts([0], vectors[:1]))
     body = json.dumps(build_upserts(range(len(vectors)), vectors)).encode()
-    map_concurrently(lambda node: node.send_request("POST", "/v2/namespaces/docs", body), nodes * 4, 32)
+    responses = map_concurrently(
+        lambda node: node.send_request("POST", "/v2/namespaces/docs", body), nodes * 4, 32
+    )
+    codes = {response.body["code"] for response in responses if response.status != 200}
+    assert codes <= {"overloaded", "write_backlog", "deadline_exceeded", "outcome_unknown"}, responses
+    # Only one of the nodes is the committer.
+    assert (
+        len({node for node, response in zip(nodes * 4, responses, strict=True) if response.status == 200}) > 1
+    ), codes
     peak_mib = max(node.read_memory_mib("VmHWM") for node in nodes)
     assert peak_mib <= memory_mib + HEADROOM_MIB
 
 
-# Not strict, because the overlap of the uploads depends on timing.
-@pytest.mark.xfail(raises=PartsExceededMemory, strict=False)
+@pytest.mark.xfail(raises=PartsExceededMemory, strict=True)
 def test_concurrent_import_commands_fit_the_memory_of_the_indexer(cluster, tmp_path):
     memory_mib, command_count, vectors = 32, 6, generate_vectors(3000, 768)
     cluster.start_node("indexer", memory_mib=memory_mib)
-    node, path, reserved_sizes = cluster.start_node("query"), tmp_path / "rows.npy", []
+    node, path = cluster.start_node("query"), tmp_path / "rows.npy"
     np.save(path, vectors)
-    # The indexer holds each part until it is stored.
-    cluster.configure_store(added_latency_ms=300)
-    commands = [
-        node.spawn_command("import", f"--namespace=docs-{index}", "--part-size=3000000", path)
-        for index in range(command_count)
-    ]
 
-    def sample_reservations():
-        nodes = node.retry_request("GET", "/v1/nodes")["nodes"]
-        reserved_sizes.extend(member.get("memory_pool_used_bytes") or 0 for member in nodes)
-        clients = cluster.store.retry_request("GET", "/_admin/stats")["clients"]
-        stored_bytes = sum(client["write_bytes"] for client in clients.values())
-        return max(reserved_sizes) > memory_mib << 20 or stored_bytes >= command_count * vectors.nbytes
+    def count_stored_bytes():
+        return cluster.store.retry_request("GET", "/_admin/stats")["write_bytes"]
 
-    try:
-        wait_until("the parts are stored or exceed the memory", sample_reservations)
-    finally:
-        for command in commands:
-            command.kill()
-            command.wait()
-    if max(reserved_sizes) > memory_mib << 20:
-        raise PartsExceededMemory(f"the parts have reserved {max(reserved_sizes)} bytes")
+    def check_imports(latency_ms):
+        cluster.configure_store(added_latency_ms=latency_ms)
+        final_bytes = count_stored_bytes() + command_count * vectors.nbytes
+        commands = [
+            node.spawn_command(
+                "import", f"--namespace=docs-{latency_ms}-{index}", "--part-size=3000000", path
+            )
+            for index in range(command_count)
+        ]
+
+        def sample_reservations():
+            for member in node.retry_request("GET", "/v1/nodes")["nodes"]:
+                if (reserved_bytes := member.get("memory_pool_used_bytes") or 0) > memory_mib << 20:
+                    raise PartsExceededMemory(f"the parts have reserved {reserved_bytes} bytes")
+            return count_stored_bytes() >= final_bytes
+
+        try:
+            wait_until("the parts are stored", sample_reservations)
+        finally:
+            for command in commands:
+                command.kill()
+                command.wait()
+
+    # The indexer holds each part until it is stored. On a busy machine, only long uploads overlap.
+    for latency_ms in 300, 1000, 3000:
+        check_imports(latency_ms)
 
 
 def import_random_words(node, row_count, option_name):

@@ -8,8 +8,9 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
-from .check_history import check_coverage, check_history
+from .check_history import check_history
 from .cluster import Cluster
+from .coverage import check_coverage
 from .history import load_history, save_history
 from .report import Report
 from .scenario import Scenario
@@ -34,7 +35,7 @@ def record_history(
     )
     scenario = Scenario(cluster, arguments.seed, report, settings.has_partition_keys)
     try:
-        scenario.run_scenario(arguments.seconds)
+        scenario.run_scenario(arguments.seconds, arguments.fault_rounds)
     except (RuntimeError, TimeoutError) as error:
         report.add_violation("progress", str(error))
     finally:
@@ -71,6 +72,9 @@ def main() -> int:
     source.add_argument("binary_directory", nargs="?", type=Path, help="holds pagevec and pagevec-store")
     source.add_argument("--history", type=Path, help="checks this history.jsonl instead of running a cluster")
     parser.add_argument("--seconds", type=float, default=120, help="duration of the faults (default: 120)")
+    parser.add_argument(
+        "--fault-rounds", type=int, default=0, help="also injects each fault at least this often (default: 0)"
+    )
     parser.add_argument("--seed", type=int, default=1, help="selects the rows and the faults (default: 1)")
     parser.add_argument(
         "--query-nodes", type=int, default=3, help="above 48, relays also get faults (default: 3)"

@@ -103,9 +103,8 @@ class BackupCheck:
     def record_export(self, workload: Workload, export: Event, version: int, start: float) -> None:
         if (export.version or 0) <= max(event.version or 0 for event in workload.client.events):
             self.report.add_violation("restore", f"{export.describe()}: the versions have not increased")
-        response = export.response | {"index_version": version}
+        response = export.response | {"index_version": version, "is_restored": True}
         workload.client.events.append(dataclasses.replace(export, start=start, response=response))
-        self.report.counts["checked: restored version"] += 1
 
     def check_erasure(self, purged_vectors: set[str]) -> None:
         self.complete_backup()

@@ -37,12 +37,12 @@ def send_request(
         connection.close()
 
 
-def wait_until(description: str, predicate: Callable[[], object]) -> None:
+def wait_until(description: str, predicate: Callable[[], object], interval_seconds: float = 0.2) -> None:
     deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
     while not predicate():
         if time.monotonic() > deadline:
             raise TimeoutError(f"{description}: not reached within {PROGRESS_TIMEOUT_SECONDS} s")
-        time.sleep(0.2)
+        time.sleep(interval_seconds)
 
 
 class Client:

@@ -94,11 +94,15 @@ class FaultInjector:
         if action in ("kill", "terminate"):
             self.cluster.start_processes(names)
 
-    def inject_faults(self, duration_seconds: float) -> None:
+    def inject_faults(self, duration_seconds: float, min_round_count: int) -> None:
         """Each round has every fault once. Half of the store faults overlap a process fault."""
         deadline = time.monotonic() + duration_seconds
         pending: list[tuple[str | None, str | None]] = []
-        while time.monotonic() < deadline:
+        all_faults = [*STORE_FAULTS, *self.process_faults]
+        while (
+            time.monotonic() < deadline
+            or min(self.fault_counts[name] for name in all_faults) < min_round_count
+        ):
             if not pending:
                 store_faults = self.random.sample(list(STORE_FAULTS), len(STORE_FAULTS))
                 for index, process_fault in enumerate(

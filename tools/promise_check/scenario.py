@@ -1,5 +1,6 @@
 """One run: load, clients under faults, a crash of every process, and the final reads."""
 
+import contextlib
 import random
 import threading
 import time
@@ -11,6 +12,7 @@ from .backups import BackupCheck
 from .bucket import find_stored_vectors
 from .client import Client, wait_until
 from .cluster import INDEXERS, MIRROR, Cluster
+from .coverage import list_missing_operations
 from .faults import FaultInjector
 from .generator import FIRST_MARKER_ID, IMPORTER, MATTERS, WRITER_COUNT, Generator, generate_search
 from .history import Event
@@ -38,6 +40,7 @@ class Scenario:
         self.report = report
         self.events: list[Event] = []
         self.stop = threading.Event()
+        self.step_interval_seconds = 0
         self.workloads = [
             self.create_workload("cosine_distance", Generator("cosine_distance", has_text_ids=False)),
             self.create_workload("euclidean_squared", Generator("euclidean_squared", has_text_ids=True)),
@@ -78,13 +81,24 @@ class Scenario:
 
     def repeat_step(self, index: int, step: Step) -> None:
         source = random.Random(f"{self.seed} client {index}")
-        while not self.stop.is_set():
+        while not self.stop.wait(self.step_interval_seconds):
             try:
                 step(source)
             except (RuntimeError, TimeoutError, ValueError) as error:
                 self.report.add_violation("progress", str(error))
 
-    def run_clients(self, duration_seconds: float) -> None:
+    def wait_for_coverage(self) -> None:
+        """Lets the clients continue without faults, because a rare operation may not have succeeded under them."""
+        # On a busy machine, clients without a pause saturate the nodes, and a recall check then takes minutes.
+        self.step_interval_seconds = 2
+        self.report.figures["missing when the faults ended"] = list_missing_operations(self.events.copy())
+        # `check_coverage` reports the operations that are still missing after a timeout.
+        with contextlib.suppress(TimeoutError):
+            wait_until(
+                "coverage", lambda: not list_missing_operations(self.events.copy()), interval_seconds=3
+            )
+
+    def run_clients(self, duration_seconds: float, min_round_count: int) -> None:
         # These namespaces have rows, so they are converted under the faults.
         for workload in [self.workloads[1], self.restores]:
             workload.generator.declares_partition_key = self.has_partition_keys
@@ -134,7 +148,8 @@ class Scenario:
         with ThreadPoolExecutor(len(steps)) as pool:
             results = pool.map(self.repeat_step, range(len(steps)), steps)
             try:
-                injector.inject_faults(duration_seconds)
+                injector.inject_faults(duration_seconds, min_round_count)
+                self.wait_for_coverage()
             finally:
                 self.stop.set()
             list(results)
@@ -205,14 +220,18 @@ class Scenario:
                 workload.client.call_until_success("query", "POST", "v2/query", generate_search(source))
         self.cluster.start_processes(INDEXERS)
 
-    def check_mirror_coverage(self) -> None:
-        metric = 'pagevec_mirror_reads_total{result="hit"}'
-        hit_count = sum(self.cluster.read_counter(name, metric) for name in self.cluster.query_nodes)
-        self.report.figures["mirror hits since the last restart"] = hit_count
-        if not hit_count:
-            self.report.add_violation("coverage", "no query has read from the mirror")
+    def wait_for_mirror_hit(self, source: random.Random) -> None:
+        """Searches until the indexers have refilled the mirror, whose objects a fault may have deleted."""
 
-    def run_scenario(self, duration_seconds: float) -> None:
+        def search_and_count_hits() -> float:
+            for workload in self.workloads:
+                workload.client.call_until_success("query", "POST", "v2/query", generate_search(source))
+            metric = 'pagevec_mirror_reads_total{result="hit"}'
+            return sum(self.cluster.read_counter(name, metric) for name in self.cluster.query_nodes)
+
+        wait_until("a read from the mirror", search_and_count_hits)
+
+    def run_scenario(self, duration_seconds: float, min_round_count: int) -> None:
         source = random.Random(self.seed)
         self.cluster.require_keys()
         self.cluster.start_processes(self.cluster.process_names)
@@ -221,16 +240,16 @@ class Scenario:
             list(pool.map(self.load_namespace, [*self.workloads, self.patches]))
         self.self_retrieval.load_base()
         self.retries.create_namespace(SOURCE_NAMESPACE, 1)
-        self.run_clients(duration_seconds)
+        self.run_clients(duration_seconds, min_round_count)
         self.cluster.stop_processes(self.cluster.process_names)
         self.cluster.start_processes(self.cluster.process_names)
         self.cluster.configure_store({"profile": "instant"})
         for workload in self.workloads:
             workload.export_rows(0)
         self.backups.check_restore(source)
-        self.search_after_mass_deletion(source)
         if MIRROR in self.cluster.stores:
-            self.check_mirror_coverage()
+            self.wait_for_mirror_hit(source)
+        self.search_after_mass_deletion(source)
         self.self_retrieval.search_after_base_compaction(source)
         for hold in self.holds:
             hold.release_hold()
