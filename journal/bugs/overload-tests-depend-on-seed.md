@@ -20,11 +20,11 @@ so the p99 depends on the number of publications in them, and the jobs that a sl
 One attempt restarted the search as soon as the node had loaded another index, without waiting for the query's own confirmation. The ratio then failed in 3 of the 48 runs of these four tests on seeds 0 to 11,
 against 1 without it, so it was dropped. Two options are untried. Searching the prepared index too doubles the work until its publication. Answering from the older index changes the version that a query sees.
 
-`store_that_is_slow_at_any_load_causes_no_refusal` asserted the ratio on the default seed, where it held by chance: in one build, 2 of the 48 periods of 16 seeds violated it. With the head history, whose PUT
-draws one more latency per publication, the default seed has 164 ms against a limit of 162, and it passes again without that PUT. The test now requires no failure and 300 ms on each of eight seeds, and the
-ratio of their pooled queries: 137 against 105, 124 against 112, and 163 against 114. **For one seed, that is weaker than before.**
-`latency_is_normal_after_a_slow_store_on_every_seed` is expected to fail. Requesting a flush each second does not reproduce the failure on any of 32 seeds.
+`store_that_is_slow_at_any_load_causes_no_refusal` asserts the ratio on the default seed, where it once held by chance: in one build, 2 of the 48 periods of 16 seeds violated it. With the head history, whose PUT
+draws one more latency per publication, the default seed has 171 ms against a limit of 160. For one release the test pooled eight seeds, which is weaker. It is strict again, and expected to fail, like
+`latency_is_normal_after_a_slow_store_on_every_seed`. Both first require no failure and 300 ms, and the pooled ratio is a test of its own. Requesting a flush each second does not reproduce the failure on any of 32 seeds.
 
-**The slowest query after a loss.** `no_successful_query_takes_a_second_while_a_tenth_of_the_nodes_is_replaced` is expected to fail, with 1,050 ms. Seeds 1 to 5 have 667 to 899 ms. Before backups, standby fleets and
-the bounded routing, seeds 0 to 5 had 640 to 812 ms, so this may be a regression. It also fails without the head history, and without the pacing of second replicas. It was not traced. A query is shed at
-an age of 900 ms, so one whose wait ends just before that has no time left for its reads.
+A trace by stage shows bursts of up to ten slow queries, which also queue for the CPU for up to 40 ms. The indexer's `Refresh` makes a node read the head again, so the node starts searches on the old index for one more store latency.
+Sending the head with it, together with the early restart, should about halve their number. That was not tried. Answering from the older index would break the promise that a version is no older than the head when the query began.
+
+**The slowest query after a loss** has [another cause](ended-load-blocks-io-threads.md).

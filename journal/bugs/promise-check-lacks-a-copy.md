@@ -13,6 +13,7 @@ for each small product: the check of one history had not ended after three minut
 Besides, `--history` always failed, because restored versions were counted only while they were recorded.
 
 **Fix.** After the faults, the clients continue until every required operation has succeeded, and searches continue until the mirror has a hit. `--fault-rounds` counts faults instead of seconds.
+In that period each client pauses between its steps. Without the pause, at a load average of over 100, the clients saturated the nodes, and the recall check of one import took 175 s.
 The package limits OpenBLAS to one thread, and the history marks restored versions.
 
 **Cost.** None for the nodes. `.ci/run` now runs the check, beside the other tests.

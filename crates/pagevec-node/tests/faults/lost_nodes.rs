@@ -44,6 +44,7 @@ async fn lose_tenth(
 #[track_caller]
 fn assert_no_success_takes_a_second(outcomes: &Outcomes) {
     let max_latency_ms = outcomes.select_successes().compute_percentile_ms(100);
+    assert!(max_latency_ms <= 1100, "the slowest success has regressed: {outcomes}");
     assert!(max_latency_ms < 1000, "a successful query has taken a second: {outcomes}");
 }
 
@@ -71,7 +72,8 @@ async fn no_successful_query_takes_a_second_after_a_tenth_of_the_machines_is_los
     assert_no_success_takes_a_second(&outcomes);
 }
 
-/// A known issue on some seeds. Its assertion is last, so any other failure fails the test.
+/// A known issue on some seeds: the end of a load fills the run queue of a coordinator. The assertion is last, so any
+/// other failure fails the test.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a successful query has taken a second")]
 async fn no_successful_query_takes_a_second_while_a_tenth_of_the_nodes_is_replaced() {

@@ -1,6 +1,4 @@
 //! Other tenants of the machines take a fifth of the CPU time, in short slices.
-//!
-//! `FLEET_NODE_COUNT=40` shows the miss of `docs/known-issues.md`, and takes minutes.
 
 use std::time::Duration;
 
@@ -9,7 +7,7 @@ use pagevec_storage::ProcessState;
 use tokio::time::sleep;
 
 use super::*;
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, read_fleet_seed};
 use crate::workload::Traffic;
 
 /// It uses about a quarter of the CPU time, like 2,000 queries per second on 40 nodes of 8 cores with four billion rows.
@@ -31,11 +29,11 @@ async fn stall_node(fleet: &Fleet, index: usize) {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn short_stalls_of_all_nodes_keep_the_latency_limit_and_refuse_nothing() {
-    let node_count = std::env::var("FLEET_NODE_COUNT").map_or(12, |count| count.parse().unwrap());
+/// Asserts that no query fails, and returns the p99.
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn measure_p99_ms_under_stalls(node_count: usize, seed: u64) -> u128 {
     let rate = RATE_PER_NODE * node_count;
-    let fleet = Fleet::start(node_count, Traffic::Zipf).await;
+    let fleet = Fleet::start_with_seed(node_count, Traffic::Zipf, seed).await;
     fleet.send_queries(rate, 3).await.await;
     let stalls = join_all((0..node_count).map(|index| stall_node(&fleet, index)));
     let outcomes = tokio::select! {
@@ -45,5 +43,19 @@ async fn short_stalls_of_all_nodes_keep_the_latency_limit_and_refuse_nothing() {
     };
     println!("{outcomes}");
     assert_eq!(outcomes.count_failures(), 0, "{outcomes}");
-    assert!(outcomes.compute_percentile_ms(99) <= MAX_NORMAL_P99_MS, "{outcomes}");
+    outcomes.compute_percentile_ms(99)
+}
+
+#[test]
+fn short_stalls_of_all_nodes_keep_the_latency_limit_and_refuse_nothing() {
+    assert!(measure_p99_ms_under_stalls(12, read_fleet_seed()) <= MAX_NORMAL_P99_MS);
+}
+
+/// A known issue on most seeds: a query calls more nodes of a larger fleet, so it meets more stalls.
+#[test]
+#[should_panic(expected = "exceeds the latency limit")]
+fn short_stalls_of_forty_nodes_keep_the_latency_limit_on_every_seed() {
+    let p99_ms = run_seeds(0..5, |seed| measure_p99_ms_under_stalls(40, seed)).into_iter().max().unwrap();
+    assert!(p99_ms <= 375, "the p99 has regressed to {p99_ms} ms");
+    assert!(p99_ms <= MAX_NORMAL_P99_MS, "a p99 of {p99_ms} ms exceeds the latency limit");
 }

@@ -220,7 +220,7 @@ async fn slightly_overloaded_replicas_cause_quick_refusals() {
 }
 
 /// Every node coordinates, so each sees only a sixtieth of the late replies.
-async fn overload_replicas_of_sixty_coordinators(fleet: Fleet, load_percent: usize) -> Result<(), String> {
+async fn overload_replicas_of_sixty_coordinators(fleet: Fleet, load_percent: usize) {
     const OVERLOAD_SECONDS: u64 = 15;
     fleet.freeze_version();
     (0..60).for_each(|index| fleet.set_cpu_slowdown(index, 4.0));
@@ -230,24 +230,20 @@ async fn overload_replicas_of_sixty_coordinators(fleet: Fleet, load_percent: usi
     let (successes, refusals) = (outcomes.select_successes(), outcomes.select_failures());
     assert!(successes.0.len() >= capacity * OVERLOAD_SECONDS as usize * 80 / 100, "{outcomes}");
     assert!(!refusals.0.is_empty() && refusals.compute_percentile_ms(90) <= 300, "{outcomes}");
-    match successes.compute_percentile_ms(99) {
-        0..=1000 => Ok(()),
-        _ => Err(format!("the p99 of the successes exceeds 1 s: {outcomes}")),
-    }
+    let p99_ms = successes.compute_percentile_ms(99);
+    assert!(p99_ms <= 1200, "the p99 of the successes has regressed: {outcomes}");
+    assert!(p99_ms <= 1000, "the p99 of the successes exceeds 1 s: {outcomes}");
 }
 
-/// The throughput and the latency of the refusals must hold. The p99 is a known issue on only some seeds, which
-/// any change of the code reshuffles, so its expected failure is not strict.
 #[tokio::test(start_paused = true)]
 async fn sixty_overloaded_coordinators_keep_throughput_and_latency() {
-    let result = overload_replicas_of_sixty_coordinators(Fleet::start(60, Traffic::Uniform).await, 300).await;
-    result.unwrap_or_else(|message| println!("expected failure: {message}"));
+    overload_replicas_of_sixty_coordinators(Fleet::start(60, Traffic::Uniform).await, 300).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn sixty_slightly_overloaded_coordinators_keep_throughput_and_latency() {
     // This fleet's highest throughput is about 125%, so the load is 1.2 times that.
-    overload_replicas_of_sixty_coordinators(Fleet::start(60, Traffic::Uniform).await, 150).await.unwrap();
+    overload_replicas_of_sixty_coordinators(Fleet::start(60, Traffic::Uniform).await, 150).await;
 }
 
 /// Returns the outcomes before, during and after each period of a slow store.
@@ -267,9 +263,34 @@ async fn slow_down_store_with_seed(seed: u64) -> Vec<[Outcomes; 3]> {
     slow_down_store(&Fleet::start_with_seed(4, Traffic::Uniform, seed).await).await
 }
 
-/// The p99 of one seed depends on how many publications its 8 s have, so the ratio is that of all seeds' queries.
+/// Asserts the ratio of the p99s last, so that its expected failure hides no refusal and no higher latency.
+fn assert_service_around_slow_store(periods: &[[Outcomes; 3]]) {
+    for period @ [_, _, after] in periods {
+        period.iter().for_each(|outcomes| assert_eq!(outcomes.count_failures(), 0, "{outcomes}"));
+        assert!(after.compute_percentile_ms(99) <= MAX_NORMAL_P99_MS, "{after}");
+    }
+    for [before, _, after] in periods {
+        assert!(
+            after.compute_percentile_ms(99) <= compute_max_normal_p99_ms(before),
+            "the p99 exceeds 1.5 times that before the fault: {before}\n{after}"
+        );
+    }
+}
+
+async fn check_service_around_slow_store(fleet: &Fleet) {
+    assert_service_around_slow_store(&slow_down_store(fleet).await);
+}
+
+/// A known issue on the default seed, like [`latency_is_normal_after_a_slow_store_on_every_seed`].
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the p99 exceeds 1.5 times that before the fault")]
+async fn store_that_is_slow_at_any_load_causes_no_refusal() {
+    check_service_around_slow_store(&Fleet::start(4, Traffic::Uniform).await).await;
+}
+
+/// Bounds the regression of [`latency_is_normal_after_a_slow_store_on_every_seed`].
 #[test]
-fn store_that_is_slow_at_any_load_causes_no_refusal() {
+fn latency_is_normal_after_a_slow_store_on_the_pooled_queries_of_eight_seeds() {
     let periods_by_seed = run_seeds(0..8, slow_down_store_with_seed);
     for [_, _, after] in periods_by_seed.iter().flatten() {
         assert!(after.compute_percentile_ms(99) <= MAX_NORMAL_P99_MS, "{after}");
@@ -292,12 +313,8 @@ fn latency_is_normal_after_a_slow_store_on_every_seed() {
     const THREAD_COUNT: u64 = 16;
     for batch_index in 0..6 {
         let seeds = batch_index * THREAD_COUNT..(batch_index + 1) * THREAD_COUNT;
-        for [before, _, after] in run_seeds(seeds, slow_down_store_with_seed).into_iter().flatten() {
-            assert!(
-                after.compute_percentile_ms(99) <= compute_max_normal_p99_ms(&before),
-                "the p99 exceeds 1.5 times that before the fault: {before}\n{after}"
-            );
-        }
+        let periods = run_seeds(seeds, slow_down_store_with_seed).into_iter().flatten();
+        assert_service_around_slow_store(&Vec::from_iter(periods));
     }
 }
 
@@ -305,10 +322,7 @@ fn latency_is_normal_after_a_slow_store_on_every_seed() {
 async fn latency_is_normal_after_a_slow_store_without_publications() {
     let fleet = Fleet::start(4, Traffic::Uniform).await;
     fleet.freeze_version();
-    for [before, during, after] in slow_down_store(&fleet).await {
-        assert_eq!(during.count_failures(), 0, "{during}");
-        assert_normal_service(&after, &before);
-    }
+    check_service_around_slow_store(&fleet).await;
 }
 
 /// Slows the machines `slow_indexes` down until queries are refused.
