@@ -58,7 +58,7 @@ pub struct IndexerConfig {
     /// Ids that a publication resolves to positions with one request to the query nodes. A request has
     /// fewer than twice as many.
     pub max_select_id_count: usize,
-    /// Delete filters after which the publication of an import sends such a request.
+    /// Delete filters after which the publication of an import sends such a request, and a flush ends a write set.
     pub max_select_filter_count: usize,
     /// Parts of an import whose summaries one step reads.
     pub max_described_part_count: u32,

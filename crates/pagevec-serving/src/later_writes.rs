@@ -1,7 +1,7 @@
 //! The writes that follow the commit of an import, and therefore win over its rows.
 //!
-//! They are in the log until a flush. Each flush stores them again under every committed import, as a
-//! *write set* that is collected with the import's parts.
+//! They are in the log until a flush. Each flush stores them again under every committed import, as
+//! *write sets* that are collected with the import's parts.
 //!
 //! The names of fields are the stored format: see `docs/internals/format.md`.
 
@@ -11,14 +11,15 @@ use std::future::ready;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use pagevec_catalog::{ArtifactId, LogEntry, format_part_key, get_nonce, list_artifacts, make_artifact_id};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Extent, Filter, RowId, SelectMatch};
+use pagevec_index::{Extent, Filter, LogIndex, RowId, SelectMatch};
 use pagevec_storage::seal;
 use serde::{Deserialize, Serialize};
 
 use crate::artifacts::Artifacts;
+use crate::packing::pack_by_bytes;
 use crate::state::{ConflictPolicy, Head, ImportCommit, ROWS_PART, SUMMARY_PART, list_committed_imports};
 use crate::upgrade::{decode_logged_filter, read_write_set};
 use crate::versions::LoadedVersion;
@@ -27,6 +28,8 @@ use crate::versions::LoadedVersion;
 pub(crate) const FIRST_WRITE_SET_NONCE: u64 = 1 << 32;
 /// A write set can hold the ids of a full log.
 const READ_CONCURRENCY: usize = 8;
+/// The encoded filters of one write set, unless they are those of one version. No limit of the log counts them.
+const MAX_FILTER_BATCH_BYTES: u64 = 1 << 20;
 
 /// The rows that some writes affect.
 #[derive(Default, Serialize, Deserialize)]
@@ -38,8 +41,8 @@ pub struct WriteSet {
     /// matches too.
     #[serde(default)]
     pub matched_ids: Vec<RowId>,
-    /// Those of `ids` and `matched_ids`, in their shortest form, that had a row before these writes. Only the stored
-    /// write sets of an import with `on_conflict: fail` can have them.
+    /// Those of `ids` and `matched_ids`, in their shortest form, that had a row before the writes of their
+    /// flush. Only the stored write sets of an import with `on_conflict: fail` can have them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub preexisting_ids: Option<Vec<RowId>>,
     /// Whether the other fields fail to determine which imported rows these writes delete.
@@ -80,49 +83,77 @@ pub fn append_delete_filter(namespace: &str, log_id: ArtifactId, filter: &Filter
     log_object.extend_from_slice(&seal(&format_filter_context(namespace, log_id), filter));
 }
 
-/// Returns a write set with only the delete filters of the log entries that `is_selected` accepts.
-async fn read_delete_filters(
-    artifacts: &Artifacts,
-    snapshot: &LoadedVersion,
-    is_selected: impl Fn(&LogEntry) -> bool,
-) -> Result<WriteSet> {
-    let mut reads = Vec::new();
-    for (entry, loaded) in snapshot.head.log.iter().zip(snapshot.log.get_entries()) {
-        let offset = loaded.index.get_encoded_length();
-        if offset < entry.length && is_selected(entry) {
-            let extent = Extent { artifact_id: entry.id, part: 0, offset, length: entry.length - offset };
-            let context = format_filter_context(&artifacts.namespace, entry.id);
-            let decode =
-                move |bytes: Bytes| ready(decode_logged_filter(&context, &bytes).map_err(Error::from));
-            reads.push(artifacts.read_decoded(extent, decode).map_ok(move |logged| (logged, loaded)));
-        }
-    }
-    let mut writes = WriteSet::default();
-    for (logged, loaded) in try_join_all(reads).await? {
-        writes.is_ambiguous |= logged.has_unmarked_matches && !loaded.index.get_deletes().is_empty();
-        writes.delete_filters.push(logged.filter);
-    }
-    Ok(writes)
+/// The log entries that follow the commit of an import, or a part of them.
+pub(crate) struct LaterEntries<'a>(Vec<(&'a LogEntry, &'a LogIndex)>);
+
+/// The location of a [`LoggedFilter`].
+pub(crate) struct FilterExtent {
+    pub extent: Extent,
+    /// Whether its log object deletes any id.
+    has_deletes: bool,
 }
 
-/// Returns the writes in the log of `snapshot` that follow `commit`, without the filters up to `known_version`.
-pub(crate) async fn read_logged_writes(
-    artifacts: &Artifacts,
-    snapshot: &LoadedVersion,
-    commit: ImportCommit,
-    known_version: u64,
-) -> Result<WriteSet> {
-    let is_later = |entry: &LogEntry| commit.is_before(entry, &snapshot.head);
-    let has_new_filter = |entry: &LogEntry| is_later(entry) && entry.version > known_version;
-    let mut writes = read_delete_filters(artifacts, snapshot, has_new_filter).await?;
-    writes.is_ambiguous |= commit.has_unrecorded_writes;
-    for (entry, loaded) in snapshot.head.log.iter().zip(snapshot.log.get_entries()) {
-        if is_later(entry) {
-            let [named_ids, matched_ids] = loaded.index.split_deletes();
-            writes.ids.extend(loaded.index.list_upserted_ids());
+impl<'a> LaterEntries<'a> {
+    pub fn new(snapshot: &'a LoadedVersion, commit: ImportCommit) -> Self {
+        let indexes = snapshot.log.get_entries().iter().map(|loaded| &*loaded.index);
+        let entries = snapshot.head.log.iter().zip(indexes);
+        Self(entries.filter(|(entry, _)| commit.is_before(entry, &snapshot.head)).collect())
+    }
+
+    /// Returns at least one batch, oldest first, each with up to `max_filter_count` filters. No version is divided,
+    /// since it names a write set.
+    fn pack_batches(&self, max_filter_count: usize) -> Vec<Self> {
+        let versions = self.0.chunk_by(|(left, _), (right, _)| left.version == right.version);
+        let batches = pack_by_bytes(versions, MAX_FILTER_BATCH_BYTES, |entries| {
+            let filters = Self(entries.to_vec()).list_filters(0).into_iter();
+            filters
+                .map(|filter| filter.extent.length.max(MAX_FILTER_BATCH_BYTES / max_filter_count as u64))
+                .sum()
+        });
+        let mut batches = Vec::from_iter(batches.iter().map(|versions| Self(versions.concat())));
+        batches.resize_with(batches.len().max(1), || Self(Vec::new()));
+        batches
+    }
+
+    /// Returns the delete filters after `known_version`.
+    pub fn list_filters(&self, known_version: u64) -> Vec<FilterExtent> {
+        let locate_filter = |(entry, index): &(&LogEntry, &LogIndex)| {
+            let offset = index.get_encoded_length();
+            (offset < entry.length && entry.version > known_version).then(|| FilterExtent {
+                extent: Extent { artifact_id: entry.id, part: 0, offset, length: entry.length - offset },
+                has_deletes: !index.get_deletes().is_empty(),
+            })
+        };
+        self.0.iter().filter_map(locate_filter).collect()
+    }
+
+    /// Adds the ids that the entries write or delete to `writes`.
+    pub fn add_ids(&self, writes: &mut WriteSet) {
+        for (_, index) in &self.0 {
+            let [named_ids, matched_ids] = index.split_deletes();
+            writes.ids.extend(index.list_upserted_ids());
             writes.ids.extend(named_ids);
             writes.matched_ids.extend(matched_ids);
         }
+    }
+}
+
+/// Returns a write set with only `filters`, which follow `commit`.
+pub(crate) async fn read_delete_filters(
+    artifacts: &Artifacts,
+    commit: ImportCommit,
+    filters: Vec<FilterExtent>,
+) -> Result<WriteSet> {
+    let mut reads = Vec::new();
+    for FilterExtent { extent, .. } in &filters {
+        let context = format_filter_context(&artifacts.namespace, extent.artifact_id);
+        let decode = move |bytes: Bytes| ready(decode_logged_filter(&context, &bytes).map_err(Error::from));
+        reads.push(artifacts.read_decoded(*extent, decode));
+    }
+    let mut writes = WriteSet { is_ambiguous: commit.has_unrecorded_writes, ..WriteSet::default() };
+    for (logged, located) in try_join_all(reads).await?.into_iter().zip(&filters) {
+        writes.is_ambiguous |= logged.has_unmarked_matches && located.has_deletes;
+        writes.delete_filters.push(logged.filter);
     }
     Ok(writes)
 }
@@ -154,33 +185,42 @@ async fn find_preexisting_ids<F: Future<Output = Result<Vec<SelectMatch>>>>(
 /// Stores the write sets of the flush of `snapshot`, whose log ends at `flushed_version`. The publication of the
 /// flush records them in the head. `find_indexed_rows` looks up ids in the runs of `snapshot`.
 ///
-/// Two leaders can store the same key. Both objects then hold every write since their `previous_version`.
+/// Two leaders can store the same key. Both objects then hold every write since their `previous_version`, which
+/// is stored before them.
 pub async fn store_write_sets<F: Future<Output = Result<Vec<SelectMatch>>>>(
     artifacts: &Artifacts,
     snapshot: &LoadedVersion,
     flushed_version: u64,
+    max_filter_count: usize,
     find_indexed_rows: &impl Fn(Vec<RowId>) -> F,
 ) -> Result<()> {
-    let mut uploads = Vec::new();
-    for (job_id, commit) in list_committed_imports(&snapshot.head) {
-        if commit.version < flushed_version {
-            uploads.push(async move {
-                let mut writes = read_logged_writes(artifacts, snapshot, commit, 0).await?;
-                if commit.conflict_policy == ConflictPolicy::Fail && !commit.is_additive {
-                    writes.preexisting_ids =
-                        Some(find_preexisting_ids(snapshot, commit, &writes, find_indexed_rows).await?);
-                }
-                let id = make_artifact_id(job_id, FIRST_WRITE_SET_NONCE + flushed_version);
-                let previous_version = commit.write_set_version;
-                artifacts.put_sealed(id, 0, &StoredWriteSet { previous_version, writes }).await
-            });
+    // One write set at a time is in memory, since each can have all ids of the log.
+    for (job_id, commit) in Vec::from_iter(list_committed_imports(&snapshot.head)) {
+        if commit.version >= flushed_version {
+            continue;
+        }
+        let mut previous_version = commit.write_set_version;
+        let batches = LaterEntries::new(snapshot, commit).pack_batches(max_filter_count);
+        for (index, batch) in batches.iter().enumerate() {
+            let mut writes = read_delete_filters(artifacts, commit, batch.list_filters(0)).await?;
+            batch.add_ids(&mut writes);
+            if commit.conflict_policy == ConflictPolicy::Fail && !commit.is_additive {
+                writes.preexisting_ids =
+                    Some(find_preexisting_ids(snapshot, commit, &writes, find_indexed_rows).await?);
+            }
+            let last_entry = batch.0.last().filter(|_| index + 1 < batches.len());
+            let version = last_entry.map_or(flushed_version, |(entry, _)| entry.version);
+            let id = make_artifact_id(job_id, FIRST_WRITE_SET_NONCE + version);
+            artifacts.put_sealed(id, 0, &StoredWriteSet { previous_version, writes }).await?;
+            previous_version = Some(version);
         }
     }
-    try_join_all(uploads).await.map(drop)
+    Ok(())
 }
 
 /// Streams every write between `commit` and `snapshot`, which is the head that `commit` was read from.
-/// The first item has the logged writes, and the write sets follow, newest first.
+/// The first item has all logged ids and the newest filters. The other logged filters and the write sets follow, newest
+/// first.
 /// It omits the write sets up to `known_version`, an earlier value of [`ImportCommit::write_set_version`].
 pub async fn read_later_writes<'a>(
     artifacts: &'a Artifacts,
@@ -188,8 +228,17 @@ pub async fn read_later_writes<'a>(
     job_id: u64,
     commit: ImportCommit,
     known_version: Option<u64>,
+    max_filter_count: usize,
 ) -> Result<BoxStream<'a, Result<WriteSet>>> {
-    let logged_writes = stream::iter([Ok(read_logged_writes(artifacts, snapshot, commit, 0).await?)]);
+    let entries = LaterEntries::new(snapshot, commit);
+    let mut filter_batches =
+        Vec::from_iter(entries.pack_batches(max_filter_count).iter().map(|batch| batch.list_filters(0)));
+    let mut first_writes =
+        read_delete_filters(artifacts, commit, filter_batches.pop().unwrap_or_default()).await?;
+    entries.add_ids(&mut first_writes);
+    let older_filters = stream::iter(filter_batches.into_iter().rev())
+        .then(move |filters| read_delete_filters(artifacts, commit, filters));
+    let logged_writes = stream::iter([Ok(first_writes)]).chain(older_filters);
     Ok(logged_writes.chain(read_write_sets(artifacts, job_id, commit, known_version).await?).boxed())
 }
 

@@ -60,6 +60,7 @@ pub async fn run_flush(
         &job.term.open_artifacts(Priority::Warming),
         &snapshot,
         flushed_version,
+        job.config.max_select_filter_count,
         &find_indexed_rows,
     )
     .await?;

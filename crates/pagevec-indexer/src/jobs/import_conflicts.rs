@@ -165,6 +165,14 @@ impl ConflictCheck<'_> {
     async fn read_later_writes(&self) -> Result<WriteStream<'_>> {
         let snapshot = self.job.term.confirm_version().await?;
         let commit = find_import_commit(&snapshot.head, self.import_id)?;
-        read_later_writes(&self.job.resolver.artifacts, &snapshot, self.import_id, commit, None).await
+        read_later_writes(
+            &self.job.resolver.artifacts,
+            &snapshot,
+            self.import_id,
+            commit,
+            None,
+            self.job.config.max_select_filter_count,
+        )
+        .await
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use pagevec_catalog::{EditInput, ImportRefusal, ManifestEdit, RunPositions};
 use pagevec_error::{ErrorCode, Result};
-use pagevec_index::{Filter, RowId, RunInfo, SelectMatch};
+use pagevec_index::{RowId, RunInfo, SelectMatch};
 use pagevec_serving::state::{
     ConflictPolicy, ImportCommit, create_missing_job_error, find_import_commit, list_committed_imports,
 };
@@ -131,10 +131,9 @@ impl<'a> PreparedImport<'a> {
             let mut delete_rows =
                 |matches: Vec<SelectMatch>| insert_positions(&mut self.superseded_positions, &matches);
             resolver.visit_id_matches(runs, writes.ids.into_iter(), &mut delete_rows).await?;
-            if !writes.delete_filters.is_empty() {
-                let filter = Filter::Or(writes.delete_filters);
-                resolver.insert_filter_matches(runs, filter, &mut self.superseded_positions).await?;
-            }
+            resolver
+                .insert_filter_matches(runs, writes.delete_filters, &mut self.superseded_positions)
+                .await?;
         }
         self.write_set_version = find_import_commit(&snapshot.head, import_id)?.write_set_version;
         Ok(())

@@ -6,7 +6,7 @@
 use futures::TryStreamExt;
 use pagevec_catalog::RunPositions;
 use pagevec_error::Result;
-use pagevec_index::{Filter, RowId};
+use pagevec_index::RowId;
 use pagevec_serving::later_writes::read_later_writes;
 use pagevec_serving::state::{Head, ImportCommit, find_import_commit, list_committed_imports};
 use pagevec_serving::{LoadedVersion, RunSelection};
@@ -133,9 +133,7 @@ impl PendingConflictCheck<'_> {
             newer_filter_count -= filters.drain(filters.len().saturating_sub(newer_filter_count)..).len();
             if !filters.is_empty() {
                 has_filters = true;
-                (self.job.resolver)
-                    .insert_filter_matches(&self.runs, Filter::Or(filters), &mut positions)
-                    .await?;
+                (self.job.resolver).insert_filter_matches(&self.runs, filters, &mut positions).await?;
             }
         }
         Ok((has_filters, positions))
@@ -144,6 +142,14 @@ impl PendingConflictCheck<'_> {
     /// Streams the write sets of `import_id`, newest first. The filters of each are oldest first.
     async fn read_later_writes(&self, import_id: u64) -> Result<WriteStream<'_>> {
         let commit = find_import_commit(&self.snapshot.head, import_id)?;
-        read_later_writes(&self.job.resolver.artifacts, self.snapshot, import_id, commit, None).await
+        read_later_writes(
+            &self.job.resolver.artifacts,
+            self.snapshot,
+            import_id,
+            commit,
+            None,
+            self.job.config.max_select_filter_count,
+        )
+        .await
     }
 }

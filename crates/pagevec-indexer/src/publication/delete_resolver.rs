@@ -8,10 +8,11 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use pagevec_catalog::RunPositions;
 use pagevec_error::{Error, Result};
+use pagevec_index::limits::MAX_FILTER_NODE_COUNT;
 use pagevec_index::{Filter, RowId, SelectMatch, SelectMode, SelectQuery};
 use pagevec_serving::later_writes::{WriteSet, read_later_writes, read_write_sets};
 use pagevec_serving::state::{Manifest, find_import_commit};
-use pagevec_serving::{Artifacts, LoadedVersion, RunSelection, SegmentClient};
+use pagevec_serving::{Artifacts, LoadedVersion, RunSelection, SegmentClient, pack_by_bytes};
 use tokio::sync::SemaphorePermit;
 
 use crate::building::memory_budget::SelectBudget;
@@ -22,6 +23,8 @@ use crate::transfer::staged::{MAX_ID_BATCH_BYTES, PartSummary, measure_id_bytes,
 /// Batches of ids that are resolved at once.
 const SELECT_CONCURRENCY: usize = 4;
 const BITMAP_READ_CONCURRENCY: usize = 64;
+/// The memory of the delete filters of one select, unless it has only one.
+const MAX_FILTER_BATCH_BYTES: u64 = 16 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Receives matches in batches, so that only their positions have to fit in memory.
@@ -42,6 +45,13 @@ pub fn contains_position(positions: &RunPositions, found: &SelectMatch) -> bool 
 /// the replies are merged.
 fn estimate_select_bytes(id: &RowId) -> u64 {
     (4 * id.get_memory_bytes() + 3 * size_of::<SelectMatch>()) as u64
+}
+
+/// Returns the share of [`MAX_FILTER_BATCH_BYTES`] that `filter` takes by its memory or by its conditions, so that a
+/// select costs about as much as the largest filter of a request.
+fn measure_filter_cost(filter: &Filter) -> u64 {
+    let condition_bytes = MAX_FILTER_BATCH_BYTES / MAX_FILTER_NODE_COUNT as u64;
+    (filter.get_memory_bytes() as u64).max(filter.count_conditions() as u64 * condition_bytes)
 }
 
 pub struct DeleteResolver {
@@ -179,16 +189,23 @@ impl DeleteResolver {
         Ok(())
     }
 
-    /// Adds to `positions` the live rows that `filter` matches in `runs`.
+    /// Adds to `positions` the live rows that any of `filters` matches in `runs`.
     pub async fn insert_filter_matches(
         &self,
         runs: &RunSelection,
-        filter: Filter,
+        filters: Vec<Filter>,
         positions: &mut RunPositions,
     ) -> Result<()> {
-        let query = SelectQuery { filter: Some(filter), mode: SelectMode::Bitmaps };
-        for (run_id, matches) in self.segments.select(runs, query).await?.positions {
-            *positions.entry(run_id).or_default() |= matches;
+        // A log object has the disjunction of the filters of its swap.
+        let alternatives = filters.into_iter().flat_map(|filter| match filter {
+            Filter::Or(children) => children,
+            other => vec![other],
+        });
+        for batch in pack_by_bytes(alternatives, MAX_FILTER_BATCH_BYTES, measure_filter_cost) {
+            let query = SelectQuery { filter: Some(Filter::Or(batch)), mode: SelectMode::Bitmaps };
+            for (run_id, matches) in self.segments.select(runs, query).await?.positions {
+                *positions.entry(run_id).or_default() |= matches;
+            }
         }
         Ok(())
     }
@@ -209,7 +226,15 @@ impl DeleteResolver {
     ) -> Result<WriteStream<'_>> {
         let commit = find_import_commit(&snapshot.head, import_id)?;
         Ok(self.merge_writes(
-            read_later_writes(&self.artifacts, snapshot, import_id, commit, known_version).await?,
+            read_later_writes(
+                &self.artifacts,
+                snapshot,
+                import_id,
+                commit,
+                known_version,
+                self.config.max_select_filter_count,
+            )
+            .await?,
         ))
     }
 
@@ -218,12 +243,18 @@ impl DeleteResolver {
         let batches = stream::try_unfold(writes.fuse().boxed(), move |mut writes| async move {
             let Some(mut batch) = writes.try_next().await? else { return Ok(None) };
             let mut id_bytes = measure_id_bytes(&batch.ids);
+            let measure_filters = |writes: &WriteSet| -> u64 {
+                writes.delete_filters.iter().map(|filter| filter.get_memory_bytes() as u64).sum()
+            };
+            let mut filter_bytes = measure_filters(&batch);
             while batch.ids.len() < self.config.max_select_id_count
                 && id_bytes < MAX_ID_BATCH_BYTES
+                && filter_bytes < MAX_FILTER_BATCH_BYTES
                 && batch.delete_filters.len() < self.config.max_select_filter_count
                 && let Some(next) = writes.try_next().await?
             {
                 id_bytes += measure_id_bytes(&next.ids);
+                filter_bytes += measure_filters(&next);
                 batch.ids.extend(next.ids);
                 batch.delete_filters.extend(next.delete_filters);
                 batch.is_ambiguous |= next.is_ambiguous;

@@ -12,7 +12,7 @@ use pagevec_storage::{Priority, Store};
 use super::log_merge::MAX_PLAIN_DELETE_COUNT;
 use super::operation::{Control, Operation};
 use crate::artifacts::Artifacts;
-use crate::later_writes::{WriteSet, read_logged_writes};
+use crate::later_writes::{LaterEntries, WriteSet, read_delete_filters};
 use crate::limits::Limits;
 use crate::namespace::Namespace;
 use crate::query::{ReadSet, read_records};
@@ -22,6 +22,8 @@ use crate::versions::VersionCache;
 
 /// The ids of this many rows take at most 32 MiB.
 const MAX_HIDDEN_ROW_COUNT: usize = 65_536;
+/// The encoded delete filters that a swap evaluates. Decoded, they take up to 16 times as much.
+const MAX_LATE_FILTER_BYTES: u64 = 8 << 20;
 
 pub struct ImportReconciler {
     pub store: Store,
@@ -34,8 +36,8 @@ impl ImportReconciler {
     /// If `operation` publishes an import after `head`, returns the write that the same swap must commit. It deletes
     /// the imported rows that late filters match, and upserts those that the matches of filters would hide.
     ///
-    /// Fails with `InvalidInput` if the deletes are too many, which a newer base resolves, and with `WriteBacklog`
-    /// if the upserts are, which a flush resolves.
+    /// Fails with `InvalidInput` if the filters or their deletes are too many, which a newer base resolves, and with
+    /// `WriteBacklog` if the upserts are, which a flush resolves.
     pub(super) async fn reconcile_import(
         &self,
         namespace: &Namespace,
@@ -48,9 +50,19 @@ impl ImportReconciler {
         let Some(commit) = commit.filter(|_| !head.log.is_empty()) else { return Ok(write) };
         let snapshot = self.version_cache.load_version(namespace, head.clone()).await?;
         let open_artifacts = |priority| Artifacts::new(&self.store, &namespace.name, priority);
-        let WriteSet { ids, delete_filters, matched_ids, .. } =
-            read_logged_writes(&open_artifacts(Priority::Head), &snapshot, commit, change.base_version)
-                .await?;
+        let entries = LaterEntries::new(&snapshot, commit);
+        let filters = entries.list_filters(change.base_version);
+        let filter_bytes: u64 = filters.iter().map(|filter| filter.extent.length).sum();
+        if filter_bytes > MAX_LATE_FILTER_BYTES {
+            let message = format!(
+                "the delete filters after version {} have {filter_bytes} bytes, and the limit is {MAX_LATE_FILTER_BYTES}",
+                change.base_version
+            );
+            return Err(Error::new(ErrorCode::InvalidInput, message));
+        }
+        let mut writes = read_delete_filters(&open_artifacts(Priority::Head), commit, filters).await?;
+        entries.add_ids(&mut writes);
+        let WriteSet { ids, delete_filters, matched_ids, .. } = writes;
         if delete_filters.is_empty() && matched_ids.is_empty() {
             return Ok(write);
         }
