@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use pagevec_error::unwind_if_cancelled;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -244,6 +245,7 @@ pub fn execute_probed_select(
     // Once `limit` candidates are known, no id beyond the last of them can be in the answer.
     let (mut cutoff, IdLimit { limit, descending }) = (None, query.get_id_limit());
     for (segment_index, data) in segments.iter().enumerate() {
+        unwind_if_cancelled();
         let probes = probes.get(segment_index).map_or(&[][..], Vec::as_slice);
         compute_live_matches(data, query.filter.as_ref(), probes, &mut mask.words)?;
         if let count @ 1.. = count_set_bits(&mask.words) {

@@ -6,6 +6,7 @@ mod analyzed_text;
 mod analyzer;
 mod analyzer_encoding;
 mod bm25;
+mod cancellable_search;
 mod case_folding_cost;
 mod directory;
 mod index_reader;

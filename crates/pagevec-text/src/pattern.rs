@@ -3,6 +3,7 @@
 use std::str::Chars;
 use std::sync::Mutex;
 
+use pagevec_error::unwind_if_cancelled;
 use regex_automata::Input;
 use regex_automata::meta::{BuildError, Cache, Regex};
 use regex_automata::nfa::thompson::WhichCaptures;
@@ -10,6 +11,7 @@ use regex_automata::util::syntax;
 use serde::{Deserialize, Serialize};
 
 use crate::InvalidText;
+use crate::cancellable_search::CancellableSearch;
 use crate::case_folding_cost::{CODE_POINT_COUNT, count_folded_code_points};
 
 const MAX_PATTERN_BYTES: usize = 4096;
@@ -21,6 +23,8 @@ const MAX_FOLDED_CLASS_COUNT: u64 = 16;
 const MAX_STATE_BYTES: usize = 2 << 20;
 /// A pattern keeps the states of its last search if they exceed its own size by at most this much.
 const MAX_RETAINED_CACHE_BYTES: usize = 128 << 10;
+/// The bytes of a compiled pattern times those of a string, up to which a search cannot be cancelled.
+const MAX_UNINTERRUPTED_WORK: usize = 1 << 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PatternSyntax {
@@ -35,6 +39,10 @@ pub enum PatternSyntax {
 #[derive(Debug)]
 pub struct Pattern {
     regex: Regex,
+    expression: String,
+    syntax: syntax::Config,
+    /// A longer string gets a [`CancellableSearch`].
+    max_uninterrupted_bytes: usize,
     /// The pool of `regex` would keep one cache for each thread.
     cache: Mutex<Option<Box<Cache>>>,
 }
@@ -44,6 +52,8 @@ pub struct PatternMatcher<'a> {
     pattern: &'a Pattern,
     /// `None` until the first search.
     cache: Option<Box<Cache>>,
+    /// `None` until the first long string.
+    cancellable_search: Option<Box<CancellableSearch>>,
 }
 
 fn translate_pattern(
@@ -96,17 +106,20 @@ impl Pattern {
             .which_captures(WhichCaptures::Implicit)
             .nfa_size_limit(Some(MAX_COMPILED_BYTES))
             .hybrid_cache_capacity(MAX_STATE_BYTES);
+        let expression = translate_pattern(syntax, pattern, has_class_escapes)?;
+        let syntax = syntax::Config::new().case_insensitive(syntax == PatternSyntax::CaseInsensitiveGlob);
         let regex = Regex::builder()
             .configure(config)
-            .syntax(syntax::Config::new().case_insensitive(syntax == PatternSyntax::CaseInsensitiveGlob))
-            .build(&translate_pattern(syntax, pattern, has_class_escapes)?)
+            .syntax(syntax)
+            .build(&expression)
             .map_err(describe_build_error)?;
-        Ok(Self { regex, cache: Mutex::default() })
+        let max_uninterrupted_bytes = MAX_UNINTERRUPTED_WORK / regex.memory_usage().max(1);
+        Ok(Self { regex, expression, syntax, max_uninterrupted_bytes, cache: Mutex::default() })
     }
 
     /// Returns an upper bound on the memory of the pattern between searches.
     pub fn get_memory_bytes(&self) -> usize {
-        self.regex.memory_usage() + self.get_max_cache_bytes()
+        self.regex.memory_usage() + self.expression.len() + self.get_max_cache_bytes()
     }
 
     fn get_max_cache_bytes(&self) -> usize {
@@ -114,7 +127,8 @@ impl Pattern {
     }
 
     pub fn create_matcher(&self) -> PatternMatcher<'_> {
-        PatternMatcher { pattern: self, cache: self.cache.lock().expect("no holder panics").take() }
+        let cache = self.cache.lock().expect("no holder panics").take();
+        PatternMatcher { pattern: self, cache, cancellable_search: None }
     }
 
     /// Returns whether any of `strings` matches.
@@ -126,7 +140,12 @@ impl Pattern {
 
 impl PatternMatcher<'_> {
     pub fn matches_string(&mut self, text: &str) -> bool {
-        let regex = &self.pattern.regex;
+        unwind_if_cancelled();
+        let Pattern { regex, expression, syntax, max_uninterrupted_bytes, .. } = self.pattern;
+        if text.len() > *max_uninterrupted_bytes {
+            let create_search = || CancellableSearch::new(expression, *syntax).into();
+            return self.cancellable_search.get_or_insert_with(create_search).matches_string(text);
+        }
         let cache = self.cache.get_or_insert_with(|| regex.create_cache().into());
         regex.search_half_with(cache, &Input::new(text).earliest(true)).is_some()
     }

@@ -16,6 +16,11 @@ use crate::rows::{
 /// Bounds the memory that a rewrite adds to a filter.
 const MAX_REWRITE_BYTES: usize = 256 << 20;
 
+/// Copying and sorting this many bytes of ids takes about a millisecond.
+const MAX_INLINE_REWRITE_BYTES: usize = 256 << 10;
+/// What the lookup tables of an [`IdSet`] take for each id.
+const LOOKUP_BYTES_PER_ID: usize = 32;
+
 /// A log object copies only the shards that it changes, so a small one stays cheap after a bulk patch.
 const SHARD_COUNT: usize = 256;
 
@@ -32,6 +37,10 @@ pub struct LogPatches {
     /// Empty before the first patch.
     shards: Vec<Arc<Shard>>,
     row_count: usize,
+    /// The memory of the ids in `shards`.
+    id_bytes: usize,
+    /// The applied [`PatchGroup`]s, also those whose rows have been written since.
+    applied_group_count: usize,
     /// Includes every attribute that a patch changes.
     attribute_names: BTreeSet<String>,
     /// Built for the first filter that tests one of them.
@@ -48,6 +57,7 @@ impl LogPatches {
             if let Entry::Occupied(entry) = patches.get_entry(&id) {
                 entry.remove();
                 patches.row_count -= 1;
+                patches.id_bytes -= id.get_memory_bytes();
             }
         }
         for group in index.get_patches() {
@@ -89,6 +99,7 @@ impl LogPatches {
 
     fn insert_group(&mut self, PatchGroup { ids, patch }: &PatchGroup) {
         self.attribute_names.extend(patch.list_changes().map(|(name, _)| name.to_owned()));
+        self.applied_group_count += 1;
         // Rows that shared their earlier patch share the combined one. An entry keeps the address of its key in use.
         let mut combined_patches = FxHashMap::default();
         for id in ids {
@@ -103,6 +114,7 @@ impl LogPatches {
                 Entry::Vacant(entry) => {
                     entry.insert((id.clone(), patch.clone()));
                     self.row_count += 1;
+                    self.id_bytes += id.get_memory_bytes();
                 }
             }
         }
@@ -168,6 +180,21 @@ impl LogPatches {
     pub fn affects_filter(&self, filter: &Filter) -> bool {
         !self.is_empty()
             && filter.list_attribute_names().iter().any(|name| self.attribute_names.contains(*name))
+    }
+
+    /// Returns the memory of the sets of ids that [`Self::rewrite_filter`] builds for `filter`, with their lookup tables.
+    pub fn estimate_rewrite_bytes(&self, filter: &Filter) -> usize {
+        // The set of a single patch is shared by all filters.
+        if self.applied_group_count < 2 || !self.affects_filter(filter) {
+            return 0;
+        }
+        let row_count = filter.find_required_ids().map_or(usize::MAX, |set| set.get_ids().len());
+        row_count.min(self.row_count) * (self.id_bytes / self.row_count + LOOKUP_BYTES_PER_ID)
+    }
+
+    /// Returns whether [`Self::rewrite_filter`] takes too long for an I/O thread.
+    pub fn is_rewrite_costly(&self, filter: &Filter) -> bool {
+        filter.is_costly() || self.estimate_rewrite_bytes(filter) > MAX_INLINE_REWRITE_BYTES
     }
 
     /// Turns a conformed `filter` on the current attributes into one on the stored attributes. Fails with

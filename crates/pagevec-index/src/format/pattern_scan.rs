@@ -3,11 +3,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::text_pages::TextPage;
 use super::{Extent, FormatError, SectionPage, SegmentData};
 use crate::Filter;
 use crate::rows::{RowMask, TextCondition, TextMatcher};
+
+/// The CPU time after which a slice tests no further row. Each slice may have to compile its patterns again.
+const SLICE_DURATION: Duration = Duration::from_millis(50);
+/// A slice reads the clock after this many bytes of strings.
+const CLOCK_INTERVAL_BYTES: usize = 4 << 10;
 
 /// The result of one pattern in one segment.
 #[derive(Clone, Debug)]
@@ -73,14 +79,34 @@ impl PatternScan {
 
     /// Tests the patterns on `pages`, which are the first of [`Self::list_next_pages`], in the same order.
     pub fn match_pages(mut self, pages: &[Arc<SectionPage>]) -> Result<Self, FormatError> {
+        self.match_slice(pages, || Duration::ZERO)?;
+        Ok(self)
+    }
+
+    /// Does a part of [`Self::match_pages`] that is short by `get_cpu_time`. Returns whether it was the last. Until then,
+    /// each call needs the same `pages`.
+    pub fn match_slice(
+        &mut self,
+        pages: &[Arc<SectionPage>],
+        get_cpu_time: impl Fn() -> Duration,
+    ) -> Result<bool, FormatError> {
+        let (end_time, mut untimed_bytes) = (get_cpu_time() + SLICE_DURATION, 0);
+        let mut should_pause = |row_bytes| {
+            untimed_bytes += row_bytes;
+            untimed_bytes >= CLOCK_INTERVAL_BYTES && {
+                untimed_bytes = 0;
+                get_cpu_time() >= end_time
+            }
+        };
         let mut work_by_condition = Vec::<(Arc<TextCondition>, Vec<_>)>::new();
-        for (page, (extent, task_indexes)) in pages.iter().zip(self.pending_pages.drain(..pages.len())) {
+        for (page_index, page) in pages.iter().enumerate() {
+            let (extent, ref task_indexes) = self.pending_pages[page_index];
             let Some(TextPage::Strings(strings)) = page.get_text() else {
                 return Err(FormatError::new(&extent, "expected a page of strings"));
             };
-            for task_index in task_indexes {
+            for &task_index in task_indexes {
                 let (condition, work) =
-                    (&self.tasks[task_index].matches.condition, (extent, strings, task_index));
+                    (&self.tasks[task_index].matches.condition, (extent, strings, page_index, task_index));
                 match work_by_condition.iter_mut().find(|(known, _)| known == condition) {
                     Some((_, known_work)) => known_work.push(work),
                     None => work_by_condition.push((condition.clone(), vec![work])),
@@ -93,12 +119,16 @@ impl PatternScan {
             let matcher = matcher.map_err(|error| FormatError::new(&work[0].0, error.to_string()))?;
             let TextMatcher::Pattern(pattern) = &*matcher else { continue };
             let mut matcher = pattern.create_matcher();
-            for (_, strings, task_index) in work {
+            for (_, strings, page_index, task_index) in work {
                 let PatternTask { candidates, matches, .. } = &mut self.tasks[task_index];
-                strings.match_rows(&mut matcher, candidates, &mut matches.rows);
+                if !strings.match_rows(&mut matcher, candidates, &mut matches.rows, &mut should_pause) {
+                    return Ok(false);
+                }
+                self.pending_pages[page_index].1.retain(|&index| index != task_index);
             }
         }
-        Ok(self)
+        self.pending_pages.drain(..pages.len());
+        Ok(true)
     }
 
     /// Returns the segments with their [`SegmentData::pattern_matches`].

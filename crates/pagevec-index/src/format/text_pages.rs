@@ -136,20 +136,33 @@ impl StringsPage {
             && self.offsets.iter().all(|&offset| self.text.is_char_boundary(offset as usize))
     }
 
-    /// Adds the rows of `candidates` with a string that matches `pattern` to `matches`.
+    /// Adds the rows of `candidates` with a string that matches `pattern` to `matches`, and removes each tested row from
+    /// `candidates`. Returns false if `should_pause`, which gets the size of each tested row, has ended it early.
     pub(super) fn match_rows(
         &self,
         pattern: &mut PatternMatcher<'_>,
-        candidates: &RowMask,
+        candidates: &mut RowMask,
         matches: &mut RowMask,
-    ) {
+        should_pause: &mut impl FnMut(usize) -> bool,
+    ) -> bool {
+        let mut row_bytes = 0;
         for (index, &row) in self.rows.iter().enumerate() {
-            if candidates.contains_row(row as usize)
-                && pattern.matches_string(&self.text[get_offset_range(&self.offsets, index)])
-            {
+            if !candidates.contains_row(row as usize) {
+                continue;
+            }
+            let text = &self.text[get_offset_range(&self.offsets, index)];
+            if pattern.matches_string(text) {
                 matches.insert_row(row as usize);
             }
+            row_bytes += text.len() + 1;
+            if self.rows.get(index + 1) != Some(&row) {
+                candidates.set_row(row as usize, false);
+                if should_pause(std::mem::take(&mut row_bytes)) {
+                    return false;
+                }
+            }
         }
+        true
     }
 }
 

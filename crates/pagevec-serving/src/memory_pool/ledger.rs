@@ -29,6 +29,8 @@ pub enum MemoryClass {
     Commit,
     /// The ids that the filter of a write matches.
     Match,
+    /// The sets of ids that a filter gets for unindexed patches.
+    Rewrite,
     /// The encoded filter of a subquery to another node.
     SentFilter,
     /// The filter of a subquery from another node.

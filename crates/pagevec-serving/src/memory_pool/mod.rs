@@ -214,6 +214,18 @@ impl MemoryPool {
             .map_err(|_| create_overload_error())
     }
 
+    /// Like [`Self::reserve_bytes`], but a size that the number of requests bounds gets no reservation.
+    pub async fn reserve_unless_small(
+        self: &Arc<Self>,
+        class: MemoryClass,
+        byte_count: usize,
+    ) -> Result<Option<MemoryReservation>> {
+        if byte_count <= MAX_EXEMPT_BYTES {
+            return Ok(None);
+        }
+        self.reserve_bytes(class, byte_count).await.map(Some)
+    }
+
     /// Waits for `byte_count` bytes, or for the largest reservation if that is less. See [`MemoryClass`] for the
     /// reservations that the caller may hold.
     pub async fn wait_for_bytes(

@@ -109,10 +109,16 @@ impl QueryService {
         let _stage = enter_stage(Stage::Search);
         version.check_filter_indexes(log_query.filter.as_ref())?;
         let mode = log_query.mode.clone();
+        let mut _rewrite_memory = None;
         if let Some(filter) =
             log_query.filter.take_if(|filter| version.log.get_patches().affects_filter(filter))
         {
-            let (patches, is_costly) = (version.log.get_patches().clone(), filter.is_costly());
+            let patches = version.log.get_patches().clone();
+            _rewrite_memory = self
+                .memory_pool
+                .reserve_unless_small(MemoryClass::Rewrite, patches.estimate_rewrite_bytes(&filter))
+                .await?;
+            let is_costly = patches.is_rewrite_costly(&filter);
             let rewrite = move || patches.rewrite_filter(filter);
             log_query.filter =
                 Some(if is_costly { self.environment.compute_heavy(rewrite).await } else { rewrite() }?);
@@ -173,8 +179,15 @@ impl QueryService {
                 let environment = &self.environment;
                 let mut scan = environment.compute_heavy(move || PatternScan::new(&filter, segments)).await?;
                 while let Some(extents) = scan.list_next_pages(PatternScan::DEFAULT_GROUP_BYTES) {
-                    let pages = load_pages(extents).await?;
-                    scan = environment.compute_heavy(move || scan.match_pages(&pages)).await?;
+                    let (pages, mut is_finished) = (Arc::new(load_pages(extents).await?), false);
+                    while !is_finished {
+                        let (pages, clock) = (pages.clone(), environment.clone());
+                        let match_slice = move || {
+                            scan.match_slice(&pages, || clock.get_thread_cpu_time())
+                                .map(|is_last| (scan, is_last))
+                        };
+                        (scan, is_finished) = environment.compute_heavy(match_slice).await?;
+                    }
                 }
                 segments = scan.into_segments();
             }

@@ -1,7 +1,7 @@
 //! Shares the threads of an owner among tenants, and measures what their subqueries cost.
 //!
-//! A subquery runs in slices. Between two, other tenants get their turn, and a cancellation takes effect. See
-//! `journal/fair-scheduling.md`.
+//! A subquery runs in slices. Between two, other tenants get their turn. A slice owns its turn, so a cancelled one
+//! keeps it until its thread is free. See `journal/fair-scheduling.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -134,7 +134,7 @@ impl CpuScheduler {
         result.await
     }
 
-    /// Runs `work` on a compute thread like one slice, and adds its cost to `cost`.
+    /// Runs `work` on the low-priority pool like one slice, and adds its cost to `cost`.
     pub async fn run_step<T: Send + 'static>(
         self: &Arc<Self>,
         tag: SchedulingTag,
@@ -145,15 +145,15 @@ impl CpuScheduler {
         let scheduler = self.clone();
         let step = async move {
             let wait_start_time = Instant::now();
-            let _turn = scheduler.foreground_queue.wait_for_turn(tag, arrival_time).await;
+            let turn = scheduler.heavy_queue.wait_for_turn(tag, arrival_time).await;
             let queue_delay = wait_start_time.elapsed();
             let environment = scheduler.environment.clone();
             let measure_work = move || {
                 let start_time = environment.get_thread_cpu_time();
                 let output = work();
-                (output, queue_delay, environment.get_thread_cpu_time().saturating_sub(start_time))
+                ((output, queue_delay, environment.get_thread_cpu_time().saturating_sub(start_time)), turn)
             };
-            scheduler.environment.compute(measure_work).await
+            scheduler.environment.compute_heavy(measure_work).await.0
         };
         // As in `finish_computation`.
         let (task, result) = step.remote_handle();
@@ -177,8 +177,8 @@ impl CpuScheduler {
         loop {
             computation.cost.queue_delay += wait_start_time.elapsed();
             let environment = self.environment.clone();
-            let run_slice = move || computation.run_slice(&environment).map(|()| computation);
-            computation = if is_heavy {
+            let run_slice = move || computation.run_slice(&environment).map(|()| (computation, turn));
+            (computation, turn) = if is_heavy {
                 self.environment.compute_heavy(run_slice).await?
             } else {
                 self.environment.compute(run_slice).await?
@@ -189,5 +189,29 @@ impl CpuScheduler {
             wait_start_time = Instant::now();
             turn.yield_permit().await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn cancelled_step_keeps_its_turn_until_it_ends() {
+        let scheduler = Arc::new(CpuScheduler::new(Environment::system(1)));
+        let (tag, arrival_time, mut cost) =
+            (SchedulingTag::default(), Instant::now(), SubqueryCost::default());
+        let (start_sender, start_receiver) = tokio::sync::oneshot::channel();
+        let (end_sender, end_receiver) = std::sync::mpsc::channel::<()>();
+        let work = move || start_sender.send(()).map(|()| end_receiver.recv());
+        tokio::select! {
+            _ = scheduler.run_step(tag, arrival_time, &mut cost, work) => panic!("the work waits for end_sender"),
+            _ = start_receiver => {}
+        }
+        // The task of the step observes its cancellation.
+        tokio::task::yield_now().await;
+        assert!(scheduler.heavy_queue.wait_for_turn(tag, arrival_time).now_or_never().is_none());
+        drop(end_sender);
+        scheduler.heavy_queue.wait_for_turn(tag, arrival_time).await;
     }
 }

@@ -144,14 +144,20 @@ impl SegmentServer {
             let source = self.segment_cache.source.clone();
             mask.set_log(source.load_log_prefix(namespace.name.clone(), mask.get_extents()).await?)?;
         }
+        let mut _rewrite_memory = None;
         if let Some(filter) = operation.get_scan_filter()
             && let Some(extents) = filter.get_missing_log()
         {
             let log =
                 self.segment_cache.source.clone().load_log_prefix(namespace.name.clone(), extents).await?;
+            let (patches, source_filter) = (log.get_patches(), filter.get_source_filter());
+            let byte_count = patches.estimate_rewrite_bytes(source_filter);
+            _rewrite_memory =
+                self.loader.memory_pool.reserve_unless_small(MemoryClass::Rewrite, byte_count).await?;
+            let is_costly = patches.is_rewrite_costly(source_filter);
             let operation = operation.clone();
             let rewrite = move || operation.get_scan_filter().map_or(Ok(()), |filter| filter.set_log(&log));
-            if filter.is_costly() { self.environment.compute_heavy(rewrite).await? } else { rewrite()? }
+            if is_costly { self.environment.compute_heavy(rewrite).await? } else { rewrite()? }
         }
         let context = Context { namespace, tag, arrival_time: Instant::now(), operation, runs };
         let segment_bytes: u64 = accepted.iter().map(|(item, _)| item.page.memory_bytes).sum();
@@ -327,8 +333,15 @@ impl SegmentServer {
                 self.loader.read_pages(namespace, extents).await?
             };
             // A running computation outlives a cancelled subquery, and so does its memory.
-            let match_pages = move || scan.match_pages(&pages).inspect(|_| drop(memory));
-            scan = self.scheduler.run_step(tag, arrival_time, cost, match_pages).await?;
+            let (batch, mut is_finished) = (Arc::new((pages, memory)), false);
+            while !is_finished {
+                let (batch, environment) = (batch.clone(), self.environment.clone());
+                let match_slice = move || {
+                    scan.match_slice(&batch.0, || environment.get_thread_cpu_time())
+                        .map(|is_last| (scan, is_last))
+                };
+                (scan, is_finished) = self.scheduler.run_step(tag, arrival_time, cost, match_slice).await?;
+            }
         }
         Ok(tasks.into_iter().zip(scan.into_segments()).collect())
     }

@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
+use pagevec_error::unwind_if_cancelled;
+
 use super::matcher::search_sorted_list;
 use super::{Filter, IdSet, TextEvaluator, compare_values};
 use crate::rows::Patch;
@@ -133,6 +135,7 @@ impl Filter {
         let (conditions, mut classes, mut results) = (self.list_conditions(), BTreeMap::new(), Vec::new());
         let mut text_evaluator = TextEvaluator::new(self.list_text_conditions());
         for (ids, patch) in patches {
+            unwind_if_cancelled();
             text_evaluator.begin_row();
             results.clear();
             results.extend(

@@ -51,6 +51,7 @@ impl VersionReader<'_> {
             None => {
                 let mut request = conform_search(version, request.clone())?;
                 request.filter = page.restrict_filter(request.filter);
+                self.charge_rewrite(&request)?;
                 let search = service.create_conformed_search(version, request, page.offset).await?;
                 retained.insert((search, version.clone()))
             }
@@ -65,6 +66,13 @@ impl VersionReader<'_> {
         }
         let continuation = page.continue_search(output.hits.iter().map(|hit| (&hit.id, &[][..])));
         Ok(ReadOutput { continuation, ..output.into() })
+    }
+
+    /// Charges the sets of ids that a search for `request` holds if its filter tests a patched attribute.
+    pub(super) fn charge_rewrite(self, request: &SearchRequest) -> Result<()> {
+        let patches = self.version.log.get_patches();
+        let byte_count = request.filter.as_ref().map_or(0, |filter| patches.estimate_rewrite_bytes(filter));
+        if byte_count == 0 { Ok(()) } else { self.state.lookups.quota.charge_bytes(byte_count) }
     }
 
     /// Waits for the running traversals that the searches among `requests` can reuse on `confirmed`. A traversal holds
@@ -144,7 +152,10 @@ impl QueryService {
     ) -> Result<Search> {
         version.check_filter_indexes(request.filter.as_ref())?;
         let filter = match request.filter.clone() {
-            Some(filter) if version.log.get_patches().affects_filter(&filter) && filter.is_costly() => {
+            Some(filter)
+                if version.log.get_patches().affects_filter(&filter)
+                    && version.log.get_patches().is_rewrite_costly(&filter) =>
+            {
                 let log = version.log.clone();
                 Some(self.environment.compute_heavy(move || ScanFilter::new(filter, &log)).await?)
             }

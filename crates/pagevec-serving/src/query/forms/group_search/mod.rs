@@ -96,6 +96,7 @@ impl VersionReader<'_> {
     ) -> Result<ReadOutput> {
         let mut request = conform_search(self.version, request.clone())?;
         request.filter = page.restrict_filter(request.filter);
+        self.charge_rewrite(&request)?;
         let group_types = limit.get_types(self.version.get_schema())?;
         let search = GroupSearch { reader: self, request_index, request, page, limit, group_types };
         search.find_page(ticket).await
