@@ -46,6 +46,9 @@ pub struct Limits {
     pub max_filter_delete_count: usize,
     /// Rows that one write patches by filter. Every query node holds their ids until they are indexed.
     pub max_filter_patch_count: usize,
+    /// The rows times the logical bytes of one patch by filter. A flush stores a large value once per row, while the log
+    /// fills with other writes.
+    pub max_expanded_patch_bytes: usize,
     /// Matches up to which a filter can follow other writes in a swap. One with more is the first write of its swap.
     pub max_shared_match_count: usize,
     /// Memory of the log's patches at which further ones are refused, except for a reserve for small patches.
@@ -55,6 +58,11 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// Returns the most rows that one write patches by filter with values of `patch_bytes` logical bytes.
+    pub fn count_patchable_rows(&self, patch_bytes: usize) -> usize {
+        (self.max_expanded_patch_bytes / patch_bytes.max(1)).clamp(1, self.max_filter_patch_count)
+    }
+
     /// Returns the size of the log's index sections at which writes are refused. Every query node holds them, and
     /// so does the indexer that flushes them.
     pub fn get_log_byte_limit(&self, cluster: &Cluster) -> u64 {
@@ -84,6 +92,7 @@ impl Default for Limits {
             min_bulk_write_count: 2,
             max_filter_delete_count: 1_000_000,
             max_filter_patch_count: pagevec_index::limits::MAX_PATCH_COUNT,
+            max_expanded_patch_bytes: 1 << 30,
             max_shared_match_count: 1024,
             max_log_patch_bytes: 32 << 20,
             max_direct_node_count: 48,

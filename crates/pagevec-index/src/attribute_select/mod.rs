@@ -6,6 +6,7 @@
 mod first_rows;
 mod group_counts;
 mod group_indexes;
+mod patched_reply;
 mod patched_rows;
 
 use std::cmp::Ordering;
@@ -20,7 +21,7 @@ use self::group_counts::count_groups;
 use self::patched_rows::PatchedRows;
 use crate::format::{ColumnReader, IdLimit};
 use crate::rows::RowMask;
-use crate::{Extent, FormatError, PageStage, Patch, RowId, SegmentData, ValueKey};
+use crate::{Extent, FormatError, PageStage, RowId, SegmentData, ValueKey};
 
 /// What a select computes from the `attributes` of the matching rows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -94,10 +95,13 @@ impl AttributeReply {
             + keys.flatten().map(ValueKey::get_memory_bytes).sum::<usize>()
     }
 
-    /// Counts `row_count` rows with `keys`, once for each element of the one key that may be an array.
-    fn add_groups(&mut self, mut keys: Vec<ValueKey>, row_count: u64) {
+    /// Counts `row_count` rows with `keys`, once for each element of the one key that may be an array. Only
+    /// its first `limit` elements can be among the first `limit` groups.
+    fn add_groups(&mut self, mut keys: Vec<ValueKey>, row_count: u64, limit: usize) {
         let array_index = keys.iter().position(|key| matches!(key, ValueKey::Elements(_))).unwrap_or(0);
-        for element in std::mem::replace(&mut keys[array_index], ValueKey::Missing).get_elements() {
+        for element in
+            std::mem::replace(&mut keys[array_index], ValueKey::Missing).get_elements().iter().take(limit)
+        {
             keys[array_index] = element.clone();
             self.groups.push((keys.clone(), row_count));
         }
@@ -146,13 +150,6 @@ impl AttributeSelect {
         if reply.count_entries() / 2 > self.get_limit() {
             self.reduce_reply(reply);
         }
-    }
-
-    /// Adds to `reply` a `row` of [`AttributeOutput::AllRows`], as it is after `patch`.
-    pub fn add_patched_row(&self, reply: &mut AttributeReply, mut row: KeyedRow, patch: &Patch) {
-        patch.apply_to_keys(&self.attributes, &mut row.keys);
-        let AttributeOutput::GroupCounts { .. } = self.output else { return reply.rows.push(row) };
-        reply.add_groups(row.keys, 1);
     }
 
     fn returns_ids(&self) -> bool {
@@ -291,7 +288,7 @@ impl AttributeSelect {
                     reply.groups.push((keys.collect::<Result<_, _>>()?, count));
                 }
                 for (row, row_count) in patched.count_equal_rows(&columns) {
-                    reply.add_groups(patched.read_keys(&columns, row)?, row_count);
+                    reply.add_groups(patched.read_keys(&columns, row)?, row_count, self.get_limit());
                     self.reduce_large_reply(reply);
                 }
             }

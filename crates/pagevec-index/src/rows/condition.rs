@@ -100,7 +100,8 @@ impl Condition {
         Ok(())
     }
 
-    fn list_leaves(&self) -> Vec<&Self> {
+    /// Returns the filters and the references, from left to right.
+    pub fn list_leaves(&self) -> Vec<&Self> {
         match self {
             Self::And(children) | Self::Or(children) => children.iter().flat_map(Self::list_leaves).collect(),
             Self::Not(child) => child.list_leaves(),

@@ -9,6 +9,7 @@ use pagevec_serving::LoadedVersion;
 use pagevec_serving::state::Run;
 use pagevec_storage::Priority;
 use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
 
 use super::context::Job;
 use crate::building::overlay_layers::EncodedPatch;
@@ -34,6 +35,8 @@ pub struct FlushInput {
 struct RecordGrowth<'a> {
     max_bytes_by_name: BTreeMap<&'a str, u64>,
     remaining_bytes: u64,
+    /// The result for each known patch, by its address. Many rows can share a large one.
+    results: FxHashMap<usize, bool>,
 }
 
 impl<'a> RecordGrowth<'a> {
@@ -45,11 +48,19 @@ impl<'a> RecordGrowth<'a> {
                 .map(|(name, attribute)| (name, attribute.max_record_bytes))
                 .collect(),
             remaining_bytes: max_bytes.saturating_sub(run.overlay.compute_max_record_bytes()),
+            results: FxHashMap::default(),
         }
     }
 
     /// Accounts for `patch`, or returns false if the overlay cannot take it.
     fn try_add_patch(&mut self, patch: &'a Patch, max_patch_bytes: u64) -> bool {
+        let address = std::ptr::from_ref(patch).addr();
+        let result = self.results.get(&address).copied();
+        let result = result.unwrap_or_else(|| self.try_add_new_patch(patch, max_patch_bytes));
+        *self.results.entry(address).or_insert(result)
+    }
+
+    fn try_add_new_patch(&mut self, patch: &'a Patch, max_patch_bytes: u64) -> bool {
         let encoded = EncodedPatch::new(patch);
         let sizes = encoded.list_changes(0).map(|change| change.measure_record_bytes());
         let sizes = Vec::from_iter(patch.list_changes().map(|(name, _)| name).zip(sizes));

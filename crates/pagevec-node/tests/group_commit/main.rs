@@ -1,6 +1,7 @@
 //! Concurrent writes with ids and filters that the simulation's model does not have.
 
 mod generator;
+mod large_patches;
 mod serial_order;
 
 use std::sync::Arc;

@@ -1,15 +1,18 @@
 //! Orders rows by attributes, and counts them by group, from the columns that the segments' owners hold.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pagevec_error::Result;
 use pagevec_index::{
-    AttributeOutput, AttributeReply, AttributeSelect, Filter, Operator, SelectMode, SelectQuery,
+    AttributeOutput, AttributeReply, AttributeSelect, Filter, LogPatches, Operator, Patch, SelectMatch,
+    SelectMode, SelectQuery, ValueKey,
 };
 
 use super::backend::ReadSet;
 use super::scan_stages::{ScanStage, ScanStages};
 use super::service::QueryService;
+use super::stored_keys::pack_key_batches;
 use crate::namespace::Namespace;
 use crate::versions::LoadedVersion;
 
@@ -22,6 +25,10 @@ pub(super) struct AttributeScan<'a> {
     filter: Option<Filter>,
     /// A condition that all of the first rows are known to satisfy.
     bound: Option<Filter>,
+}
+
+fn get_patch<'a>(patches: &'a LogPatches, row: &SelectMatch) -> &'a Patch {
+    patches.find_patch(&row.id).expect("the filter matches only patched rows")
 }
 
 impl<'a> AttributeScan<'a> {
@@ -41,36 +48,17 @@ impl<'a> AttributeScan<'a> {
         (self.filter, self.bound) = (Some(filter), None);
     }
 
-    /// Executes `select` on the current attributes. The columns lack the log's patches, so the patched rows are fetched
-    /// whole, and the owners evaluate the others.
+    /// Executes `select` on the current attributes. The columns lack the log's patches, so the patched rows are evaluated
+    /// here, and the others on the owners.
     pub async fn select_entries(&mut self, select: AttributeSelect) -> Result<AttributeReply> {
         let Self { service, namespace, version, .. } = *self;
         let select = Arc::new(select);
-        let patches = version.log.get_patches();
         let runs = version.select_runs(self.filter.as_ref());
-        let is_patched = patches.select_patched_rows(&select.attributes);
-        let mut reply = AttributeReply::default();
-        if is_patched.is_some() {
-            let all_rows =
-                AttributeSelect { attributes: select.attributes.clone(), output: AttributeOutput::AllRows };
-            let SelectQuery { filter, mode } = self.create_query(all_rows.into(), is_patched.clone());
-            let stored = service.select_conformed_rows(namespace, version, filter, mode).await?.attributes;
-            self.stages.charge_peak(stored.get_memory_bytes())?;
-            service.environment.count_event_if(!stored.rows.is_empty(), "patched sort or group key");
-            let (select, patches) = (select.clone(), patches.clone());
-            let apply_patches = move || {
-                for row in stored.rows {
-                    let patch = row.id.as_ref().and_then(|id| patches.find_patch(id));
-                    select.add_patched_row(
-                        &mut reply,
-                        row,
-                        patch.expect("the filter matches only patched rows"),
-                    );
-                }
-                reply
-            };
-            reply = service.environment.compute(apply_patches).await;
-        }
+        let is_patched = version.log.get_patches().select_patched_rows(&select.attributes);
+        let mut reply = match &is_patched {
+            Some(is_patched) => self.select_patched_entries(&select, is_patched.clone()).await?,
+            None => AttributeReply::default(),
+        };
         self.stages.begin_scan();
         while let Some(ScanStage { runs, includes_log }) =
             self.stages.plan_stage(&runs, select.get_limit())?
@@ -90,6 +78,46 @@ impl<'a> AttributeScan<'a> {
             };
             reply = service.environment.compute(reduce_reply).await;
             self.bound = self.find_bound(&select, &reply).or(self.bound.take());
+        }
+        Ok(reply)
+    }
+
+    /// Executes `select` on the rows that match `is_patched`. It fetches only the values that their patches keep.
+    async fn select_patched_entries(
+        &mut self,
+        select: &Arc<AttributeSelect>,
+        is_patched: Filter,
+    ) -> Result<AttributeReply> {
+        let Self { service, namespace, version, .. } = *self;
+        let patches = version.log.get_patches();
+        let filter = self.create_query(select.clone(), Some(is_patched)).filter;
+        let rows =
+            service.select_conformed_rows(namespace, version, filter, SelectMode::Positions).await?.matches;
+        let row_bytes: usize = rows.iter().map(|row| size_of_val(row) + row.id.get_memory_bytes()).sum();
+        self.stages.charge_peak(row_bytes)?;
+        service.environment.count_event_if(!rows.is_empty(), "patched sort or group key");
+        let mut rows_by_names = BTreeMap::<_, Vec<_>>::new();
+        for row in rows {
+            rows_by_names.entry(select.list_unpatched_names(get_patch(patches, &row))).or_default().push(row);
+        }
+        let mut reply = AttributeReply::default();
+        for (names, rows) in rows_by_names {
+            let names = Vec::from_iter(names.into_iter().cloned());
+            for batch in pack_key_batches(version, &names, rows, self.stages.get_max_reply_bytes()) {
+                let keys = service.fetch_stored_keys(namespace, version, &names, &batch).await?;
+                let key_bytes: usize = keys.iter().flatten().map(ValueKey::get_memory_bytes).sum();
+                let (select, patches) = (select.clone(), patches.clone());
+                let add_rows = move || {
+                    let rows = batch.into_iter().zip(keys).map(|(row, keys)| {
+                        let patch = get_patch(&patches, &row);
+                        (row, patch, keys)
+                    });
+                    select.add_patched_rows(&mut reply, rows);
+                    reply
+                };
+                reply = service.environment.compute(add_rows).await;
+                self.stages.charge_peak(row_bytes + key_bytes + reply.get_memory_bytes())?;
+            }
         }
         Ok(reply)
     }

@@ -15,6 +15,7 @@ mod shared_round;
 mod snapshot;
 mod speculation;
 mod stages;
+mod stored_keys;
 mod version_reader;
 
 pub use self::admission::{Admission, QueryPermit};
@@ -28,3 +29,4 @@ pub use self::service::QueryService;
 pub use self::snapshot::OpenSnapshot;
 pub(crate) use self::stages::enter_stage;
 pub use self::stages::{Stage, StageDurations, get_stage_durations, measure_stages};
+pub(crate) use self::stored_keys::pack_key_batches;

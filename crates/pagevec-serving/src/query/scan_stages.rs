@@ -41,6 +41,11 @@ impl<'a> ScanStages<'a> {
         }
     }
 
+    /// Returns the size of the replies of one stage, each of which exists in several copies.
+    pub fn get_max_reply_bytes(&self) -> usize {
+        self.max_stage_bytes / ENTRY_COPY_COUNT
+    }
+
     /// Makes the next stage begin with the first run.
     pub fn begin_scan(&mut self) {
         self.entry_bytes = INITIAL_ENTRY_BYTES;

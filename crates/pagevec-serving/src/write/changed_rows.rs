@@ -145,6 +145,8 @@ pub struct ChangedRows {
     /// The number of writes that `rows` includes.
     applied_count: usize,
     compared_bytes: usize,
+    /// What the filter patches add to upserted rows. The log object has a copy of a value for each of them.
+    copied_patch_bytes: usize,
     /// Whether any filter matches other rows than at the base.
     pub has_corrections: bool,
 }
@@ -214,8 +216,11 @@ impl ChangedRows {
             let evaluated =
                 EvaluatedFilter::new(&by_filter.filter, base_ids, evaluation.stable_patch_matches.as_ref());
             let added_bytes = by_filter.patch.values.get_logical_bytes();
-            let ids =
-                self.correct_matches(&by_filter.filter, base_ids, limits.max_filter_patch_count, |row| {
+            let ids = self.correct_matches(
+                &by_filter.filter,
+                base_ids,
+                limits.count_patchable_rows(added_bytes),
+                |row| {
                     let is_match = if deleted_ids.contains(&row.id) {
                         false
                     } else if base_deleted_ids.contains(&row.id) {
@@ -225,7 +230,16 @@ impl ChangedRows {
                     };
                     (!is_match || row.max_attribute_bytes + added_bytes <= MAX_ROW_ATTRIBUTE_BYTES)
                         .then_some(is_match)
-                })?;
+                },
+            )?;
+            let is_upserted =
+                |id: &&RowId| matches!(self.rows.get(&create_key(id)), Some(Some(row)) if row.is_upserted);
+            let upserted_count = ids.get_ids().iter().filter(is_upserted).count();
+            let copied_bytes = self.copied_patch_bytes + upserted_count * by_filter.patch.get_memory_bytes();
+            if copied_bytes > limits.max_group_bytes {
+                return None;
+            }
+            self.copied_patch_bytes = copied_bytes;
             targets.filter_patched_ids = ids.into();
         }
         Some(evaluation)

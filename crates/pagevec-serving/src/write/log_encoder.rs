@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pagevec_catalog::{ArtifactId, LogEntry};
-use pagevec_index::{DuplicateDetector, Schema, write_log};
+use pagevec_index::{DuplicateDetector, PatchGroup, Schema, write_log};
 use parking_lot::Mutex;
 
 use super::log_merge::{AcceptedWrite, merge_delete_filters, merge_writes};
@@ -13,6 +13,15 @@ use crate::state::{Head, list_committed_imports};
 
 /// The 8-bit vector of a near-duplicate is padded to at least this length.
 const MIN_QUANTIZED_ROW_BYTES: usize = 128;
+
+/// The default `max_expanded_patch_bytes` is this multiple of the default `max_log_patch_bytes`.
+const EXPANDED_PATCH_DIVISOR: usize = 32;
+
+/// Returns what `group` counts toward the limit on unindexed patches: its memory, or a fraction of what a flush stores.
+fn measure_patch_group(group: &PatchGroup) -> u64 {
+    let expanded_bytes = group.ids.len() * group.patch.values.get_logical_bytes();
+    group.get_memory_bytes().max(expanded_bytes / EXPANDED_PATCH_DIVISOR) as u64
+}
 
 /// The inputs of the log object `id` beside its writes.
 pub struct LogEncoder {
@@ -34,7 +43,7 @@ impl LogEncoder {
         let has_import = list_committed_imports(base).next().is_some();
         let delete_filter = if has_import { merge_delete_filters(writes) } else { None };
         let (rows, edits) = merge_writes(schema.dimension, writes);
-        let patch_bytes = edits.patches.iter().map(|group| group.get_memory_bytes() as u64).sum();
+        let patch_bytes = edits.patches.iter().map(measure_patch_group).sum();
         if rows.is_empty() && edits.deletes.is_empty() && patch_bytes == 0 && delete_filter.is_none() {
             return None;
         }

@@ -3,6 +3,7 @@
 mod changed_rows;
 mod client;
 mod committer;
+mod condition_matcher;
 mod copy_jobs;
 mod delete_matcher;
 mod evaluation;

@@ -6,16 +6,17 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream, try_join};
 use pagevec_catalog::AppliedCounts;
-use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_error::{Error, ErrorCode, Result, unwind_if_cancelled};
 use pagevec_index::limits::MAX_ROW_ATTRIBUTE_BYTES;
 use pagevec_index::{
-    Attributes, Condition, Filter, FilterPatch, IdList, IdSet, Patch, RowId, Schema, SelectMatch, SelectMode,
-    WriteRequest,
+    Attributes, Condition, Filter, FilterPatch, IdList, IdSet, Patch, RowId, ScalarType, Schema, SelectMatch,
+    SelectMode, WriteRequest,
 };
 use pagevec_storage::{Priority, Store};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::condition_matcher::ConditionMatcher;
 use super::operation::Operation;
 use super::patch_backlog::check_patch_backlog;
 use super::pending_schema::conform_write;
@@ -24,7 +25,7 @@ use crate::limits::Limits;
 use crate::memory_pool::MemoryClass;
 use crate::namespace::Namespace;
 use crate::packing::pack_by_bytes;
-use crate::query::{QueryService, ReadSet, read_current_rows};
+use crate::query::{QueryService, ReadSet, pack_key_batches, read_current_rows};
 use crate::state::{ConflictPolicy, Head, list_committed_imports};
 use crate::versions::{LoadedVersion, VersionCache};
 
@@ -35,6 +36,8 @@ const SELECT_CONCURRENCY: usize = 16;
 const FILTER_COPY_COUNT: usize = 3;
 /// A number counts 8 bytes toward the limit on a row's attributes, and a record stores it in at least 2.
 const MAX_LOGICAL_BYTES_PER_STORED_BYTE: usize = 4;
+/// The values that the check of a condition fetches at once.
+const MAX_FETCHED_KEY_BYTES: usize = 8 << 20;
 /// The large rows that the check of their size reads at once.
 const MAX_CHECKED_BATCH_BYTES: u64 = 16 << 20;
 
@@ -236,7 +239,8 @@ impl StoredRows<'_> {
         filter_patch: &FilterPatch,
         max_shared_count: Option<usize>,
     ) -> Result<(Arc<IdSet>, bool)> {
-        let max_count = self.resolver.limits.max_filter_patch_count;
+        let patch_bytes = filter_patch.patch.values.get_logical_bytes();
+        let max_count = self.resolver.limits.count_patchable_rows(patch_bytes);
         // The steps of a partial patch end only if they remove rows from the matches.
         let is_divisible = filter_patch.allows_partial && filter_patch.changes_matches();
         let max_match_count = if is_divisible { u64::MAX } else { max_count as u64 };
@@ -253,8 +257,8 @@ impl StoredRows<'_> {
             .await?;
         if reply.count > max_match_count {
             let message = format!(
-                "patch_by_filter matches {} rows, and one write patches at most {max_count}; add a condition that \
-                 excludes the patched rows, set patch_by_filter_allow_partial to true, and repeat the write while \
+                "patch_by_filter matches {} rows, and one write patches at most {max_count} with these {patch_bytes} \
+                 bytes; add a condition that excludes the patched rows, set patch_by_filter_allow_partial to true, and repeat the write while \
                  rows_remaining is true",
                 reply.count
             );
@@ -285,6 +289,14 @@ impl StoredRows<'_> {
             groups.iter_mut().for_each(|(ids, _)| ids.retain(|id| ranks.contains_key(id)));
             groups.retain(|(ids, _)| !ids.is_empty());
             groups.sort_by_cached_key(|(ids, _)| ranks[&ids[0]]);
+            let select_count = groups
+                .len()
+                .min(groups.len() * condition_bytes as usize / MAX_SELECT_CONDITION_BYTES as usize);
+            if let Some(matcher) = ConditionMatcher::new(condition, self.schema)
+                && matcher.list_filters().len() + 1 < select_count
+            {
+                return self.compare_fetched_values(matcher, expected_value, existing, groups).await;
+            }
         }
         let select_batch = async |groups: Vec<(Vec<RowId>, Attributes)>| {
             let filter_bytes: usize =
@@ -315,6 +327,75 @@ impl StoredRows<'_> {
         stream::iter(selects).buffered(SELECT_CONCURRENCY).try_concat().await
     }
 
+    /// Returns those of the existing `rows` for which `matcher` gives `expected_value`. `groups` has their new values.
+    async fn compare_fetched_values(
+        &self,
+        mut matcher: ConditionMatcher,
+        expected_value: bool,
+        rows: Vec<SelectMatch>,
+        groups: Vec<(Vec<RowId>, Attributes)>,
+    ) -> Result<Vec<SelectMatch>> {
+        let (service, all_ids) = (&self.resolver.query_service, collect_ids(&rows));
+        let mut filter_matches = Vec::new();
+        for mut filter in matcher.list_filters() {
+            self.schema.conform_filter(&mut filter)?;
+            let filter = Filter::And(vec![Filter::IdIn(all_ids.clone()), filter]);
+            filter_matches.push(collect_ids(&self.select_rows(filter).await?));
+        }
+        matcher.set_filter_matches(filter_matches);
+        let mut new_values = FxHashMap::default();
+        for (ids, values) in groups {
+            new_values.extend(ids.into_iter().map(|id| (id, values.clone())));
+        }
+        // No stored row has an attribute that this write adds.
+        let stored_schema = self.snapshot.get_schema();
+        let find_column =
+            |name: String| Some((stored_schema.attributes.get(&name)?.attribute_type.scalar, name));
+        let (types, names): (Vec<_>, Vec<_>) =
+            matcher.list_tested_names().into_iter().filter_map(find_column).unzip();
+        let (matcher, mut matches) = (Arc::new(matcher), Vec::new());
+        for batch in pack_key_batches(&self.snapshot, &names, rows, MAX_FETCHED_KEY_BYTES) {
+            let keys = service.fetch_stored_keys(self.namespace, &self.snapshot, &names, &batch).await?;
+            let new_values = Vec::from_iter(batch.iter().map(|row| new_values[&row.id].clone()));
+            let (matcher, names, types) = (matcher.clone(), names.clone(), types.clone());
+            let (patches, filter_patch) =
+                (self.snapshot.log.get_patches().clone(), self.filter_patch.clone());
+            let compare_rows = move || {
+                let mut matches = Vec::new();
+                for ((row, keys), new_values) in batch.into_iter().zip(keys).zip(new_values) {
+                    unwind_if_cancelled();
+                    let values =
+                        keys.iter().zip(&types).map(|(key, &scalar_type)| key.to_scalar(scalar_type));
+                    let mut values: Attributes =
+                        names.iter().zip(values).filter_map(|(name, value)| Some((name, value?))).collect();
+                    patches.patch_attributes(&row.id, &mut values);
+                    if let Some((_, patch)) = filter_patch.as_ref().filter(|(ids, _)| ids.contains(&row.id)) {
+                        patch.apply_to(&mut values);
+                    }
+                    if matcher.matches_row(&row.id, &values, &new_values)? == expected_value {
+                        matches.push(row);
+                    }
+                }
+                Result::<_>::Ok(matches)
+            };
+            matches.extend(self.resolver.store.get_environment().compute(compare_rows).await?);
+        }
+        Ok(matches)
+    }
+
+    /// Returns the function from the size of a record to an upper bound on the logical size of its attributes.
+    fn create_size_bound(&self) -> impl Fn(usize) -> usize {
+        let types = self.schema.attributes.values().map(|declared| declared.attribute_type);
+        let numeric_types = Vec::from_iter(types.filter(|attribute_type| {
+            !matches!(attribute_type.scalar, ScalarType::Text | ScalarType::Uuid | ScalarType::Bool)
+        }));
+        let has_numeric_array = numeric_types.iter().any(|attribute_type| attribute_type.is_array);
+        move |record_bytes| match has_numeric_array {
+            true => MAX_LOGICAL_BYTES_PER_STORED_BYTE * record_bytes,
+            false => record_bytes + size_of::<u64>() * numeric_types.len(),
+        }
+    }
+
     /// Fails if a patch brings one of `rows` above the limit on its attributes, and otherwise returns an upper bound
     /// on their sizes. It reads only very large rows.
     async fn check_row_sizes(
@@ -332,6 +413,7 @@ impl StoredRows<'_> {
         let run_set = &self.snapshot.index.run_set;
         let mut max_row_bytes = 0;
         let mut overlay_bytes = FxHashMap::default();
+        let (bound_logical_bytes, mut patch_sizes) = (self.create_size_bound(), FxHashMap::default());
         rows.retain(|found| {
             let record_bytes = found.record.length
                 + *overlay_bytes.entry(found.run_id).or_insert_with(|| {
@@ -341,8 +423,14 @@ impl StoredRows<'_> {
                 });
             let logged_patch = self.snapshot.log.get_patches().find_patch(&found.id);
             let patches = list_patches(&found.id).into_iter().flatten().chain(logged_patch);
-            let added_bytes: usize = patches.map(|patch| patch.values.get_logical_bytes()).sum();
-            let row_bytes = MAX_LOGICAL_BYTES_PER_STORED_BYTE * record_bytes as usize + added_bytes;
+            let added_bytes: usize = patches
+                .map(|patch| {
+                    *patch_sizes
+                        .entry(std::ptr::from_ref(patch).addr())
+                        .or_insert_with(|| patch.values.get_logical_bytes())
+                })
+                .sum();
+            let row_bytes = bound_logical_bytes(record_bytes as usize) + added_bytes;
             max_row_bytes = max_row_bytes.max(row_bytes);
             row_bytes > MAX_ROW_ATTRIBUTE_BYTES
         });

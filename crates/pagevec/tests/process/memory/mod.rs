@@ -1,6 +1,7 @@
 //! Nodes under a limit on their resident memory.
 
 mod deletes;
+mod expansions;
 mod indexer;
 mod patches;
 mod requests;
