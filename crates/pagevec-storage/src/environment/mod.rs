@@ -172,7 +172,7 @@ impl Environment {
     /// next [`pagevec_error::unwind_if_cancelled`].
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         match &*self.0 {
-            Kind::System { foreground, .. } => run_cancellable(foreground, work).await,
+            Kind::System { foreground, .. } => run_on_pool(foreground, true, work).await,
             #[cfg(feature = "test-support")]
             Kind::Simulated(simulated) => simulated.cpu.run_work(work).await,
         }
@@ -183,7 +183,7 @@ impl Environment {
     pub async fn compute_heavy<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.count_event_if(true, "computation on the heavy pool");
         match &*self.0 {
-            Kind::System { heavy, .. } => run_cancellable(heavy, work).await,
+            Kind::System { heavy, .. } => run_on_pool(heavy, true, work).await,
             #[cfg(feature = "test-support")]
             Kind::Simulated(simulated) => simulated.cpu.run_work(work).await,
         }
@@ -195,7 +195,7 @@ impl Environment {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         match &*self.0 {
-            Kind::System { background, .. } => run_on_pool(background, work).await,
+            Kind::System { background, .. } => run_on_pool(background, false, work).await,
             #[cfg(feature = "test-support")]
             Kind::Simulated(simulated) => simulated.cpu.run_work(work).await,
         }
@@ -235,24 +235,24 @@ impl Environment {
     }
 }
 
-/// Like [`run_on_pool`], but dropping the future also cancels `work` while it runs.
-async fn run_cancellable<T: Send + 'static>(
-    pool: &ThreadPool,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    struct CancelOnDrop(CancellationFlag);
-    impl Drop for CancelOnDrop {
-        fn drop(&mut self) {
-            self.0.cancel_computation();
-        }
+/// Cancels a computation when its future is dropped.
+struct CancelOnDrop(CancellationFlag);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.cancel_computation();
     }
-    let flag = CancellationFlag::default();
-    let _guard = CancelOnDrop(flag.clone());
-    run_on_pool(pool, move || flag.run_cancellable(work)).await
 }
 
 /// Runs `work` on `pool`. A panic continues in the calling task, because rayon would abort the process.
-async fn run_on_pool<T: Send + 'static>(pool: &ThreadPool, work: impl FnOnce() -> T + Send + 'static) -> T {
+async fn run_on_pool<T: Send + 'static>(
+    pool: &ThreadPool,
+    is_cancellable: bool,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let flag = CancellationFlag::default();
+    let _guard = is_cancellable.then(|| CancelOnDrop(flag.clone()));
+    let work = move || flag.run_cancellable(work);
     let (sender, receiver) = tokio::sync::oneshot::channel();
     pool.spawn(move || {
         if !sender.is_closed() {

@@ -124,7 +124,7 @@ async fn condition_with_distinct_values_takes_few_subqueries() {
     let node = start_node(&store, "query", 256, &[]).await;
     let indexer = start_node(&store, "indexer", 256, &[]).await;
     let api = &node.api;
-    let create_row = |id: u64| json!({"revision": (id % 11 > 0).then_some(id), "matter": id % 7});
+    let create_row = |id: u64| json!({"revision": (!id.is_multiple_of(11)).then_some(id), "matter": id % 7});
     let version = upsert_rows(api, ROW_COUNT, json!({}), create_row).await;
     wait_for_flush(api, &version).await;
     drop(indexer);
@@ -132,7 +132,7 @@ async fn condition_with_distinct_values_takes_few_subqueries() {
     let get_revision = |id: u64| match id {
         0..100 => Some(50),
         100..200 => Some(150),
-        _ => (id % 11 > 0).then_some(id),
+        _ => (!id.is_multiple_of(11)).then_some(id),
     };
     let get_new_revision = |id: u64| id + id % 3;
     let patches =

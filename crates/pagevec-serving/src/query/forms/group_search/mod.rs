@@ -5,6 +5,7 @@
 //! and one for all other rows.
 
 mod plan;
+mod yield_timer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use pagevec_index::{
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::plan::Planner;
+use self::yield_timer::YieldTimer;
 use super::groups::Group;
 use super::search::{apply_patches, conform_search, run_search};
 use super::{Page, ReadOutput};
@@ -59,6 +61,7 @@ struct GroupSearch<'a> {
     page: Page<'a>,
     limit: &'a GroupLimit,
     group_types: Vec<ScalarType>,
+    yield_timer: YieldTimer,
 }
 
 /// Returns the widths 10, 20, 50, 100 and so on, up to the first that reaches `top_k`.
@@ -98,7 +101,15 @@ impl VersionReader<'_> {
         request.filter = page.restrict_filter(request.filter);
         self.charge_rewrite(&request)?;
         let group_types = limit.get_types(self.version.get_schema())?;
-        let search = GroupSearch { reader: self, request_index, request, page, limit, group_types };
+        let search = GroupSearch {
+            reader: self,
+            request_index,
+            request,
+            page,
+            limit,
+            group_types,
+            yield_timer: YieldTimer::start(),
+        };
         search.find_page(ticket).await
     }
 }
@@ -276,6 +287,7 @@ impl GroupSearch<'_> {
     }
 
     async fn create_search(&self, request: SearchRequest, partial: &PartialSearch) -> Result<Search> {
+        self.yield_timer.yield_if_due().await;
         let condition = (!partial.groups.is_empty()).then(|| {
             let is_inside = self.limit.create_filter(&self.group_types, &partial.groups);
             if partial.is_outside { !is_inside } else { is_inside }

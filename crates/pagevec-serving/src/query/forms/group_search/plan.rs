@@ -76,8 +76,6 @@ impl<'a> Planner<'a> {
         let min_large_count = self.search.limit.max_row_count.min(width) + self.min_excess_row_count;
         let mut cutoff = self.find_cutoff(planned_count);
         while cutoff > self.horizon {
-            // Local subqueries never yield, and the probe of the run queue would take this loop for an overload.
-            tokio::task::yield_now().await;
             // Narrow while groups are being excluded, and otherwise twice as wide each time.
             self.extend_horizon(MAX_ROW_COUNT.min(2 * (self.rows.len() + min_large_count))).await?;
             cutoff = self.find_cutoff(planned_count);
