@@ -4,11 +4,11 @@ Found by a model tester of queries. With both options, `resume` missed `résumé
 
 ## Cause
 
-`alyze` removes stop words and stems before it folds, so the two spellings got different stems.
+`alyze` stems before it folds, so the two spellings got different stems.
 
 ## Fix
 
-Revision 1 gives an accented word the terms of both orders, and two words match if they share one. It folds before it removes stop words. An attribute of revision 0 must be indexed again: no operand shows that a row has the accent.
+Revision 1 gives an accented word the terms of both orders, and two words match if they share one. An attribute of revision 0 must be indexed again: no operand shows that a row has the accent.
 
 ## Cost
 

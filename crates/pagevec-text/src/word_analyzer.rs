@@ -36,6 +36,19 @@ impl WordAnalyzer {
 
     /// Passes each word of `text` to `visit`, until that returns false.
     pub fn visit_words(&mut self, text: &str, mut visit: impl FnMut(&Word) -> bool) {
+        let mut should_continue = true;
+        // Unicode joins the words around a narrow no-break space, which French puts before punctuation.
+        for part in text.split('\u{202F}') {
+            if should_continue {
+                self.visit_segments(part, |word| {
+                    should_continue = visit(word);
+                    should_continue
+                });
+            }
+        }
+    }
+
+    fn visit_segments(&mut self, text: &str, mut visit: impl FnMut(&Word) -> bool) {
         let AnalyzerOptions { language, stemming, remove_stopwords, .. } = self.options;
         let has_simple_ascii = !stemming && !remove_stopwords && language != Language::Turkish;
         let mut start = 0;
@@ -80,7 +93,7 @@ impl WordAnalyzer {
         let normalized = self.normalize_segment(segment);
         let text = self.fold_to_ascii(&normalized);
         let length = text.chars().count();
-        if length > self.options.max_token_length.into() || self.is_stopword(&text) {
+        if length > self.options.max_token_length.into() || self.is_stopword(&normalized) {
             return Word { text, length, terms: Vec::new() };
         }
         let mut terms = vec![self.stem_word(&text)];
@@ -131,17 +144,21 @@ impl WordAnalyzer {
         folded
     }
 
-    /// `alyze` exposes its lists of stop words only through its analyzer.
+    /// `word` must have its accents, which distinguish `uña` from the stop word `una`.
     fn is_stopword(&mut self, word: &str) -> bool {
-        let mut is_removed = self.options.remove_stopwords;
-        if is_removed {
-            let options = AnalysisOptions { stemming: None, ..self.options.to_analysis_options() };
+        let options = AnalysisOptions { stemming: None, ..self.options.to_analysis_options() };
+        // `alyze` exposes its lists only through its analyzer.
+        let mut is_listed = |word: &str| {
+            let mut is_removed = true;
             alyze::analyze::Analyzer::new(options).analyze(word, &mut self.buffer, |_| {
                 is_removed = false;
                 false
             });
-        }
-        is_removed
+            is_removed
+        };
+        // The lists are lowercase, but not case-folded.
+        self.options.remove_stopwords
+            && (is_listed(word) || (word.contains("ss") && is_listed(&word.replace("ss", "ß"))))
     }
 
     /// Returns `word` unchanged without `stemming`, and if the stemmer takes all of it for a suffix.

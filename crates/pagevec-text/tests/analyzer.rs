@@ -122,13 +122,6 @@ fn spelling_variants_match() {
         (folding("english"), ALL, "resume", "résumé", [false, true]),
         (folding("spanish"), ALL, "obligacion", "obligación", [false, true]),
         (folding("spanish"), SEQUENCE, "la obligación", "la obligaciones", [true, true]),
-        (
-            json!({"language": "german", "ascii_folding": true, "remove_stopwords": true}),
-            ALL,
-            "fur",
-            "für",
-            [false, true],
-        ),
         (json!({"stemming": true}), ALL, "smith", "Smith’s", [false, true]),
         (json!({}), ALL, "don't", "don’t", [false, true]),
         (json!({}), ALL, "confidential", "conﬁden\u{AD}tial", [false, true]),
@@ -143,6 +136,32 @@ fn spelling_variants_match() {
         (json!({}), SEQUENCE, "Acme 👍", "Acme™ 👍", [false, true]),
         (json!({}), ALL, "smith", "john.smith@firm.com Smith's", [false, false]),
     ]);
+}
+
+#[test]
+fn stop_words_are_those_of_the_list_before_ascii_folding() {
+    let folding = |language| json!({"language": language, "remove_stopwords": true, "ascii_folding": true});
+    check_cases(&[
+        (folding("spanish"), ALL, "uña rota", "pierna rota", [false, false]),
+        (folding("french"), SEQUENCE, "placement sûr", "placement risqué", [false, false]),
+        (folding("swedish"), ALL, "hår", "HÅR", [true, true]),
+        (folding("german"), ALL, "Vertrag für Miete", "Vertrag Miete", [true, true]),
+        (folding("german"), ALL, "daß Miete", "Miete", [true, true]),
+        (folding("german"), ALL, "DASS Miete", "Miete", [false, true]),
+    ]);
+}
+
+#[test]
+fn narrow_no_break_space_separates_words() {
+    check_cases(&[
+        (json!({}), ALL, "confidentiel", "«\u{202F}confidentiel\u{202F}»", [false, true]),
+        (json!({}), SEQUENCE, "at 10:30 AM", "at 10:30\u{202F}AM", [false, true]),
+        (json!({}), SEQUENCE, "10\u{202F}000 euros", "10 000 euros", [false, true]),
+    ]);
+    let operand = "a\u{202F}".repeat(2000);
+    assert!(
+        TokenQuery::new(AnalyzerOptions::default(), ALL, &operand).unwrap_err().to_string().contains("1025")
+    );
 }
 
 #[test]
@@ -342,5 +361,5 @@ fn index_of_each_revision_never_changes() {
         }
         hasher.digest()
     };
-    assert_eq!([0, 1].map(hash_indexes), [13222845035204776943, 16425384667698245482]);
+    assert_eq!([0, 1].map(hash_indexes), [13222845035204776943, 7605709261251034554]);
 }
