@@ -605,7 +605,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - name: version
           in: query
-          description: The index_version of the snapshot. Required without an Idempotency-Key, and after 128 releases without it. Another version gets 409
+          description: The index_version of the snapshot. Required without an Idempotency-Key. Another version gets 409
           schema: {type: integer, minimum: 0}
       summary: Release a snapshot
       x-access: admin
@@ -1345,5 +1345,6 @@ components:
                   is_purge_blocked: {type: boolean}
         failed_namespaces: {type: array, items: {$ref: "#/components/schemas/ListedNamespace"}}
         fleet: {type: [string, "null"], description: The value of --fleet-name. The first fleet of a bucket has none}
+        protocol_version: {type: integer, description: That of the answering node}
         is_standby: {type: boolean, description: Whether the fleet only reads}
         next_cursor: {type: string}

@@ -29,7 +29,8 @@ impl<S, I> Head<S, I> {
     /// Records that this version has the rows of `pinned`, the head of `pin`. That can bring discarded writes back.
     pub fn restore_discarded_versions(&mut self, pin: &Pin, pinned: &Self) {
         self.discarded_versions = pinned.discarded_versions.clone();
-        self.discard_versions_after(pin.original_version.unwrap_or(pin.version));
+        // The snapshot of a backup can be of another history than the versions of this head.
+        self.discard_versions_after(if pin.original_version.is_some() { 0 } else { pin.version });
     }
 }
 
@@ -48,6 +49,10 @@ mod tests {
         head.version = 10;
         head.restore_discarded_versions(&Pin::new(5, None, 0), &Head::default());
         assert_eq!(list_discarded(&head), [6, 7, 8, 9]);
+        let mut restored = head.clone();
+        restored
+            .restore_discarded_versions(&Pin { original_version: Some(4), ..Pin::new(5, None, 0) }, &head);
+        assert_eq!(list_discarded(&restored), Vec::from_iter(1..10));
         for version in (20..400).step_by(10) {
             head.version = version;
             head.discard_versions_after(version - 2);

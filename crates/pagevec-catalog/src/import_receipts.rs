@@ -99,11 +99,8 @@ impl<S, I> Head<S, I> {
 
     /// Makes each repeated import need a confirmation that no client can have sent before this version.
     pub fn revoke_import_confirmations(&mut self) {
-        let receipts = &mut self.import_receipts;
-        receipts.repeatable_import = None;
-        if !receipts.archives.is_empty() || receipts.wildcard_version.is_some() {
-            receipts.min_confirmation_version = Some(self.version);
-            self.features.writer.insert(HISTORY_FEATURE.to_owned());
-        }
+        self.import_receipts.repeatable_import = None;
+        self.import_receipts.min_confirmation_version = Some(self.version);
+        self.features.writer.insert(HISTORY_FEATURE.to_owned());
     }
 }

@@ -268,6 +268,13 @@ impl ImportService {
         let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
         let job_id = head.resolve_import_id(job_id);
         if let Some(version) = head.find_import_version(job_id) {
+            if head.is_version_discarded(version) && head.restore.is_none() {
+                let message = format!(
+                    "import {job_id} was published at version {version}, but a restore has replaced the rows since: \
+                     begin a new import"
+                );
+                return Err(Error::new(ErrorCode::WriteDiscarded, message));
+            }
             return Ok(ImportStatus::Done { version });
         }
         if let Some(&(_, refusal)) = head.refused_imports.iter().find(|(id, _)| *id == job_id) {

@@ -31,12 +31,12 @@ async fn a_release_that_is_repeated_after_its_record_has_expired_keeps_a_new_sna
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_release_needs_its_version_once_the_head_has_its_limit_of_keys() {
+async fn the_oldest_key_of_a_release_is_dropped_at_the_limit() {
     let mut deployment = Deployment::start().await;
     create_hold(&deployment).await;
-    deployment.edit_head(|head| head.unversioned_release_keys = Vec::from_iter(1000..1127)).await;
+    deployment.edit_head(|head| head.unversioned_release_keys = Vec::from_iter(1000..1128)).await;
     send_release(&deployment, 1, None).await.unwrap();
-    let version = create_hold(&deployment).await;
-    assert_eq!(send_release(&deployment, 2, None).await, Err(ErrorCode::InvalidInput));
-    send_release(&deployment, 2, Some(version)).await.unwrap();
+    create_hold(&deployment).await;
+    assert_eq!(send_release(&deployment, 1001, None).await, Err(ErrorCode::Conflict));
+    send_release(&deployment, 1000, None).await.unwrap();
 }

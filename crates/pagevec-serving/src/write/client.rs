@@ -106,10 +106,10 @@ impl CommitClient {
     ) -> Result<()> {
         match (control, identity.filter(|identity| identity.key_hash.is_some())) {
             (Ok(control), identity) => self.commit_keyed_control(name, control, identity).await.map(drop),
-            (Err(error), Some(identity)) => {
+            (Err(error), Some(identity)) if error.code != ErrorCode::WriteDiscarded => {
                 self.find_earlier_result(name, identity).await?.map(drop).ok_or(error)
             }
-            (Err(error), None) => Err(error),
+            (Err(error), _) => Err(error),
         }
     }
 

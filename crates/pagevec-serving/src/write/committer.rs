@@ -247,9 +247,7 @@ impl Committer {
             .filter(|_| identity.key_hash.is_some() && changes_rows(operation))
             .and_then(|time_ms| time_ms.checked_sub(window_start_ms));
         Ok(match (repetition, missing_keys_ms) {
-            (Some(Repetition::Keyed(record)), _)
-                if changes_rows(operation) && stored.head.is_version_discarded(record.version) =>
-            {
+            (Some(Repetition::Keyed(record)), _) if is_undone(operation, &stored.head, record.version) => {
                 Some(Repetition::Discarded(record))
             }
             (None, Some(remaining_ms)) => {
@@ -534,6 +532,14 @@ fn changes_rows(operation: &Operation) -> bool {
         }
         _ => false,
     }
+}
+
+/// Returns whether a restore has undone `operation`, which `version` has committed. Only that of a backup undoes the
+/// changes of snapshots and the purges.
+fn is_undone(operation: &Operation, head: &Head, version: u64) -> bool {
+    let is_retention_change = matches!(operation, Operation::Control(Control::Retention(_)));
+    (changes_rows(operation) && head.is_version_discarded(version))
+        || (is_retention_change && head.skipped_versions.iter().any(|range| range.contains(&version)))
 }
 
 fn create_result(version: u64, operation: &Operation, evaluation: Evaluation) -> Committed {

@@ -59,7 +59,12 @@ impl RestoreChange {
         match *self {
             Self::Begin { backup_checksum, backup_version, origin_time_ms, undoes_deletion } => {
                 match head.restore {
-                    Some(progress) if progress.backup_checksum == backup_checksum => return Ok(()),
+                    // Only a new restore imports the snapshot of an earlier step again.
+                    Some(progress)
+                        if progress.backup_checksum == backup_checksum && head.lost_snapshots.is_empty() =>
+                    {
+                        return Ok(());
+                    }
                     Some(_) => discard_restore(head, now_ms),
                     None => check_destination(name, head, origin_time_ms, undoes_deletion)?,
                 }
@@ -110,6 +115,12 @@ impl RestoreChange {
             Self::Finish { restore_id, .. } if head.finished_restore_id == Some(restore_id) => {}
             Self::Finish { restore_id, step_index, created_at_ms, ref history } => {
                 check_published_step(name, head, restore_id, step_index)?;
+                if let Some(lost) = head.lost_snapshots.first() {
+                    return Err(create_conflict(
+                        name,
+                        &format!("has lost the snapshot {:?} to a recovery", lost.name),
+                    ));
+                }
                 head.restore_history(history, find_restore(name, head, restore_id)?.backup_version);
                 head.discard_versions_after(0);
                 head.restore = None;
@@ -182,5 +193,6 @@ fn discard_rows(head: &mut Head, now_ms: u64) {
 pub(super) fn discard_restore(head: &mut Head, now_ms: u64) {
     discard_rows(head, now_ms);
     head.jobs.retain(|Job { expires_at_ms, .. }| expires_at_ms.is_some());
+    head.lost_snapshots.clear();
     head.restore = None;
 }

@@ -90,7 +90,7 @@ impl RetentionChange {
                     );
                     return Err(Error::new(ErrorCode::Conflict, message));
                 }
-                unversioned_key_hash.map_or(Ok(()), |key_hash| record_release_key(name, head, key_hash))?;
+                unversioned_key_hash.map_or(Ok(()), |key_hash| record_release_key(head, key_hash))?;
                 head.jobs.retain(|job| Some(job.id) != job_id);
                 head.lost_snapshots.retain(|lost| lost.name != *snapshot_name);
             }
@@ -139,21 +139,16 @@ fn list_permanent_names(head: &Head) -> Vec<&str> {
 }
 
 /// Keeps the key beyond its idempotency record, so that no repetition releases a later snapshot of the same name.
-fn record_release_key(name: &str, head: &mut Head, key_hash: u64) -> Result<()> {
+fn record_release_key(head: &mut Head, key_hash: u64) -> Result<()> {
     if head.unversioned_release_keys.contains(&key_hash) {
         let message = "a release with this Idempotency-Key has already released an earlier snapshot; to release \
                        this one, send its index_version as ?version=";
         return Err(Error::new(ErrorCode::Conflict, message));
     }
-    if head.unversioned_release_keys.len() >= MAX_RELEASE_KEY_COUNT {
-        let message = format!(
-            "namespace {name:?} has reached the limit of {MAX_RELEASE_KEY_COUNT} releases without a version; send the \
-             snapshot's index_version as ?version="
-        );
-        return Err(Error::new(ErrorCode::InvalidInput, message));
-    }
     head.features.writer.insert(HISTORY_FEATURE.to_owned());
-    head.unversioned_release_keys.push(key_hash);
+    let keys = &mut head.unversioned_release_keys;
+    keys.push(key_hash);
+    keys.drain(..keys.len().saturating_sub(MAX_RELEASE_KEY_COUNT));
     Ok(())
 }
 
@@ -191,6 +186,9 @@ fn delete_namespace(name: &str, head: &mut Head, now_ms: u64) -> Result<()> {
         );
         return Err(Error::new(ErrorCode::Conflict, message));
     }
+    // The snapshot of a deletion can bring the receipts back.
+    let has_confirmation = head.import_receipts.min_confirmation_version.is_some()
+        || head.import_receipts.archives.iter().any(|archive| archive.is_confirmed);
     let history_feature = head.features.writer.take(HISTORY_FEATURE);
     *head = Head {
         version: head.version,
@@ -208,6 +206,9 @@ fn delete_namespace(name: &str, head: &mut Head, now_ms: u64) -> Result<()> {
         ..Head::default()
     };
     head.features.writer.extend(history_feature);
+    if has_confirmation {
+        head.revoke_import_confirmations();
+    }
     Ok(())
 }
 

@@ -1,11 +1,16 @@
 //! Idempotency keys and confirmations of imports whose effect a restore or a cancellation has undone.
 
-use pagevec_node::ErrorCode;
+use pagevec_node::{CommitImportRequest, ErrorCode, Node, WriteIdentity};
 use pagevec_simulation::{Backup, Topology, run_scenario};
 
+use super::import_order::upload_import;
 use super::import_receipts::{assert_refused, import_rows};
 use super::recovered_replicas::delete_keyed_row;
 use super::*;
+
+fn create_identity(key_hash: u64) -> Option<WriteIdentity> {
+    Some(WriteIdentity { key_hash: Some(key_hash), fingerprint: !key_hash, ..WriteIdentity::default() })
+}
 
 #[test]
 fn a_repeated_key_succeeds_only_while_no_snapshot_restore_has_undone_its_write() {
@@ -15,13 +20,13 @@ fn a_repeated_key_succeeds_only_while_no_snapshot_restore_has_undone_its_write()
         let mut versions = Vec::new();
         for (id, name) in [(0, "first"), (1, "second"), (2, "third")] {
             versions.push(delete_keyed_row(&simulation, id).await.unwrap());
-            let create = async move |node: Arc<pagevec_node::Node>| {
+            let create = async move |node: Arc<Node>| {
                 node.get_retention_service().create_snapshot(NAME, name, None).await
             };
             simulation.call_node(0, create).await.unwrap();
         }
         for (name, kept_count) in [("first", 1), ("third", 3), ("second", 2)] {
-            let restore = async move |node: Arc<pagevec_node::Node>| {
+            let restore = async move |node: Arc<Node>| {
                 node.get_retention_service().restore_snapshot(NAME, name, None).await
             };
             simulation.call_node(1, restore).await.unwrap();
@@ -71,6 +76,82 @@ fn a_used_confirmation_stays_invalid_after_a_restore() {
         assert_eq!(error.code, ErrorCode::RepeatedImport);
         assert_refused(&simulation, &rows, restore_version).await;
         import_rows(&simulation, &rows, Some(restore_version)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_used_confirmation_stays_invalid_after_the_restore_of_a_snapshot_without_receipts() {
+    run_scenario(Topology::default(), async |simulation| {
+        upsert_rows(&simulation, 0, 10..11).await;
+        simulation.create_snapshot(0, NAME, "empty").await.unwrap();
+        let rows = simulation.generate_upserts(SHAPE, 0..5).upserts;
+        let version = import_rows(&simulation, &rows, None).await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        delete_rows(&simulation, 0..1).await;
+        simulation.create_snapshot(0, NAME, "hold").await.unwrap();
+        import_rows(&simulation, &rows, Some(version)).await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        let restore_version = simulation.restore_snapshot(0, NAME, "empty").await.unwrap();
+        simulation.restore_snapshot(0, NAME, "hold").await.unwrap();
+        assert_refused(&simulation, &rows, restore_version).await;
+    });
+}
+
+#[test]
+fn an_import_that_a_restore_has_undone_is_not_reported_as_done() {
+    run_scenario(Topology::default(), async |simulation| {
+        upsert_rows(&simulation, 0, 10..11).await;
+        simulation.create_snapshot(0, NAME, "hold").await.unwrap();
+        let job_id = upload_import(&simulation, &[&simulation.generate_upserts(SHAPE, 0..5).upserts]).await;
+        let commit_import = async || {
+            let request = CommitImportRequest { part_count: 1, ..Default::default() };
+            let commit = async move |node: Arc<Node>| {
+                node.get_import_service().commit_import(NAME, job_id, request, create_identity(1)).await
+            };
+            simulation.call_node(0, commit).await.map_err(|error| error.code)
+        };
+        commit_import().await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        simulation.restore_snapshot(0, NAME, "hold").await.unwrap();
+        assert_eq!(commit_import().await, Err(ErrorCode::WriteDiscarded));
+        let status = simulation.call_node(1, async move |node| node.get_import(&SCOPE, job_id).await).await;
+        assert_eq!(status.unwrap_err().code, ErrorCode::WriteDiscarded);
+    });
+}
+
+#[test]
+fn a_purge_that_follows_the_backup_is_refused_after_its_restore() {
+    run_scenario(Topology::default(), async |simulation| {
+        let version = upsert_rows(&simulation, 0, 0..10).await;
+        let purge_namespace = async || {
+            let purge = async |node: Arc<Node>| {
+                node.get_retention_service().purge_namespace(NAME, create_identity(1)).await
+            };
+            simulation.call_node(0, purge).await.map_err(|error| error.code)
+        };
+        purge_namespace().await.unwrap();
+        simulation.delete_namespace(0, NAME).await.unwrap();
+        let contents = vec![(SHAPE, simulation.generate_upserts(SHAPE, 0..10).upserts)];
+        simulation.restore_backup(NAME, &Backup { checksum: 1, version, contents }, u32::MAX).await.unwrap();
+        assert_eq!(purge_namespace().await, Err(ErrorCode::WriteDiscarded));
+    });
+}
+
+#[test]
+fn a_restore_begins_again_after_a_recovery_has_released_one_of_its_snapshots() {
+    run_scenario(Topology::default(), async |simulation| {
+        let contents =
+            [0..10, 10..20, 20..30].map(|ids| (SHAPE, simulation.generate_upserts(SHAPE, ids).upserts));
+        let backup = Backup { checksum: 1, version: 5, contents: contents.into() };
+        simulation.restore_backup(NAME, &backup, 2).await.unwrap();
+        let head_id = simulation.get_head(NAME).list_snapshots().next().unwrap().2.head_id;
+        simulation.disable_model();
+        simulation.replace_object(&format_part_key(NAME, head_id, 0), None);
+        assert_eq!(simulation.recover_head(NAME, true).await.unwrap().lost_snapshots.len(), 1);
+        simulation.restore_backup(NAME, &backup, u32::MAX).await.unwrap();
+        let snapshots =
+            simulation.call_node(0, async |node| node.get_retention_service().list_snapshots(NAME).await);
+        assert_eq!(snapshots.await.unwrap().len(), 2);
     });
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use pagevec_cluster::Role;
+use pagevec_cluster::{PROTOCOL_VERSION, Role};
 use parking_lot::Mutex;
 use reqwest::{Method, Url};
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -147,6 +147,8 @@ pub struct NodePool {
     retry_timeout: Duration,
     /// Whether `--url` was known to be a standby when the command began.
     is_standby: bool,
+    /// The release of `--url`, if that was known to have another protocol version.
+    other_release: Option<String>,
 }
 
 impl NodePool {
@@ -162,6 +164,8 @@ impl NodePool {
         let client = Client::new(&arguments.client)?.limit_retries(arguments.retry_timeout.into());
         let status = client.get_json::<Status>("/v1/status?page_size=1").await;
         let is_standby = status.as_ref().is_ok_and(|status| status.is_standby);
+        let other_status = status.as_ref().ok().filter(|status| status.protocol_version != PROTOCOL_VERSION);
+        let other_release = other_status.map(|status| status.version.clone());
         let members = match status {
             Ok(status) if !arguments.no_discovery => select_connected_members(&client, status.members).await,
             Err(error) if !error.is::<ResponseError>() => return Err(error),
@@ -185,10 +189,12 @@ impl NodePool {
             request_count: Arc::default(),
             retry_timeout: arguments.retry_timeout.into(),
             is_standby,
+            other_release,
         })
     }
 
-    /// Like [`Self::connect_to_cluster`], for a command that would wait for a promotion once per namespace.
+    /// Like [`Self::connect_to_cluster`], for a backup or a restore. It would wait for a promotion once per namespace, or
+    /// convert its destination to a format that the release of the cluster cannot restore.
     pub async fn connect_to_active_fleet(arguments: &PoolArguments) -> anyhow::Result<Self> {
         let pool = Self::connect_to_cluster(arguments).await?;
         let url = &arguments.client.url;
@@ -196,6 +202,11 @@ impl NodePool {
             !pool.is_standby,
             "--url {url} is a standby, which only reads: name a node of the active fleet"
         );
+        if let Some(release) = &pool.other_release {
+            anyhow::bail!(
+                "--url {url} runs release {release}, with another protocol version: use the pagevec of that release"
+            );
+        }
         Ok(pool)
     }
 

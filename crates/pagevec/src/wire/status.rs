@@ -13,6 +13,9 @@ pub const BLOCKED_PURGE_MESSAGE: &str = "a purge waits for the release of a snap
 pub struct Status {
     /// The release of the answering node.
     pub version: String,
+    /// Its protocol version, which also covers the routes of backups. Releases up to 0.3.0 omit it.
+    #[serde(default)]
+    pub protocol_version: u16,
     /// The name of its fleet. The first fleet of a bucket has none.
     pub fleet: Option<String>,
     /// Whether its fleet only reads.

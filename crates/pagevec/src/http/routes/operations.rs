@@ -100,6 +100,7 @@ pub async fn get_status(
     }
     Ok(Json(Status {
         version: env!("CARGO_PKG_VERSION").to_owned(),
+        protocol_version: pagevec_cluster::PROTOCOL_VERSION,
         fleet: node.get_fleet_name().map(str::to_owned),
         is_standby: node.confirm_standby_state().await?,
         index_memory_bytes: node.get_index_memory_bytes(),

@@ -165,3 +165,15 @@ async fn a_standby_is_refused_before_the_destination_changes() {
     let message = expect_failure(&mut create_direct_command(&standby.api, "backup", &directory)).await;
     assert!(message.contains("is a standby") && read_files(directory.path()).is_empty(), "{message}");
 }
+
+#[tokio::test]
+async fn a_backup_refuses_a_cluster_of_another_protocol_before_it_changes_the_destination() {
+    let status = json!({"version": "0.3.0", "index_memory_bytes": 0, "members": [], "namespaces": []});
+    let router = axum::Router::new().route("/v1/status", axum::routing::get(async || axum::Json(status)));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let api = Api::new(&format!("http://{}", listener.local_addr().unwrap()));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let directory = create_directory();
+    let message = expect_failure(&mut create_direct_command(&api, "backup", &directory)).await;
+    assert!(message.contains("runs release 0.3.0") && read_files(directory.path()).is_empty(), "{message}");
+}
