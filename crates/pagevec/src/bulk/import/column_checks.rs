@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use anyhow::bail;
-use pagevec_index::{Schema, Value};
+use pagevec_index::{ScalarType, Schema, Value};
 use regex::Regex;
 
 use super::datetime_format::{is_zero_date, parse_formatted_datetime};
@@ -18,23 +18,29 @@ static ISO_DATE: LazyLock<Regex> =
 static LOCAL_DATE: LazyLock<Regex> = LazyLock::new(|| {
     let day = r"(0?[1-9]|[12]\d|3[01])";
     let month = r"(0?[1-9]|1[0-2])";
-    let month_name = r"(jan|ene|f[eé][bv]|m[aä]r|mrz|a[bpv]r|ma[iy]|ju[iln]|aug|ago|ao[uû]|sep|o[ck]t|nov|d[eéi][cz])\p{L}{0,7}\.?";
+    let month_name = r"(jan|ene|f[eé][bv]|m[aä]r|mrz|a[bpv]r|ma[iy]|ju[iln]|aug|ago|ao[uû]|sep|o[ck]t|nov|d[eéi][cz]|янв|фев|мар|апр|ма[йя]|ию[нл]|авг|сен|окт|ноя|дек)\p{L}{0,7}\.?";
     let long_year = r"(1[6-9]|20)\d\d";
     let dates = [
         format!(r"({day}/{month}|{month}/{day})/({long_year}|\d\d)"),
         format!(r"({day}(-|\. ?){month}|{month}[-.]{day})(-|\. ?){long_year}"),
         // A version such as 1.2.20 has no leading zeros, and its fields rarely all have two digits.
         r"([0-2]\d|3[01])[-.]([0-2]\d|3[01])[-.]\d\d".into(),
+        format!(r"({day}-{month}|{month}-{day})-\d\d"),
+        format!(r"{long_year}[-/ ]{month_name}[-/ ]{day}"),
         format!(r"{long_year}([-/年년]|\.) ?{month}([-/月월]|\.) ?{day}[日일.]?"),
         format!(r"{day}(st|nd|rd|th|\.)?([-/ ]| de )?{month_name}([-/ ]|, | de )?({long_year}|\d\d)"),
-        format!(r"{month_name}[-/ ]{day}(st|nd|rd|th)?([-/ ]|, )(\d\d:[\d:]+ (\w+ )?)?({long_year}|\d\d)"),
+        format!(
+            r"{month_name}([-/]| +){day}(st|nd|rd|th)?([-/ ]|, )(\d\d:[\d:]+ (\w+ )?)?({long_year}|\d\d)"
+        ),
     ];
-    let pattern =
-        format!(r"(?i)^(\p{{L}}{{2,10}},? )?({})((T|,? +| at )\d\d?[:.]?\d\d.{{0,40}})?$", dates.join("|"));
+    let pattern = format!(
+        r"(?i)^(\p{{L}}{{2,10}},? +)?({})( г\.)?(([T:]|,? +| at )\d\d?([:.]?\d\d| ?[ap]m).{{0,80}})?$",
+        dates.join("|")
+    );
     Regex::new(&pattern).expect("the pattern is valid")
 });
 
-/// The attributes that the rows of an import have added so far, without a declaration.
+/// The new and the string attributes of an import that `--schema` does not declare.
 #[derive(Default)]
 pub struct NewAttributes(BTreeMap<String, DateCounts>);
 
@@ -55,7 +61,16 @@ impl NewAttributes {
         options: &TypeOptions,
     ) -> anyhow::Result<()> {
         let new_names = check_new_names(chunk, header_names, schema, options)?;
-        self.0.extend(new_names.into_iter().map(|name| (name.to_owned(), DateCounts::default())));
+        // An earlier import can have stored ISO dates as strings.
+        let attributes = schema.into_iter().flat_map(|schema| &schema.attributes);
+        let strings = attributes.filter(|(name, attribute)| {
+            attribute.attribute_type.scalar == ScalarType::Text
+                && attribute.filterable
+                && !options.schema.typed.attributes.contains_key(*name)
+        });
+        for name in strings.map(|(name, _)| name.as_str()).chain(new_names) {
+            self.0.entry(name.to_owned()).or_default();
+        }
         self.0.iter_mut().try_for_each(|(name, counts)| check_date_texts(chunk, name, counts, options))
     }
 }

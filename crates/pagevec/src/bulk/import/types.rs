@@ -123,10 +123,13 @@ impl TypeOptions {
         stored
     }
 
-    /// Removes the `stored` types of the columns that have no value in `rows`. pandas stores any empty column as floats.
+    /// Removes the `stored` float types of the columns that have no value in `rows`, because pandas stores any empty
+    /// column as floats.
     pub fn remove_unused_types(&self, stored: &mut SchemaUpdate, rows: &[Attributes]) {
-        stored.attributes.retain(|name, _| {
-            self.schema.untyped.contains_key(name) || rows.iter().any(|row| row.get(name).is_some())
+        stored.attributes.retain(|name, attribute| {
+            attribute.attribute_type != (AttributeType { scalar: ScalarType::Float, is_array: false })
+                || self.schema.untyped.contains_key(name)
+                || rows.iter().any(|row| row.get(name).is_some())
         });
     }
 

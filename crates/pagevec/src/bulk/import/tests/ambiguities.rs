@@ -2,6 +2,8 @@
 
 use arrow_array::{Array, Date64Array, Float64Array, Time32SecondArray, TimestampSecondArray};
 
+use pagevec_index::Schema;
+
 use super::misreads::{assert_refused, assert_rows, create_rows_file, read_with_flags, rename_file};
 use super::*;
 use crate::bulk::import::datetime_format::{DatetimeFormat, parse_formatted_datetime};
@@ -71,6 +73,16 @@ async fn dates_that_do_not_sort_as_text_need_a_declared_type() {
         "January 2, 2020",
         "Thu, 2 Jan 2020 10:00:00 +0100",
         "Thu Jan 02 10:00:00 UTC 2020",
+        "02JAN2025:10:00:00",
+        "02/Jan/2025:10:00:00 +0000",
+        "2-1-25",
+        "Jan  2 2020 10:00AM",
+        "Thu Jan  2 10:00:00 2020",
+        "Thu,  2 Jan 2020 10:00:00 +0100",
+        "Thu Jan 02 2020 10:00:00 GMT+0100 (Central European Standard Time)",
+        "1/2/2020 3 PM",
+        "2020-Jan-02",
+        "2 января 2020 г.",
     ] {
         for file in
             [create_column_file(&[date]), create_rows_file(&[&format!(r#""a":["{date}"]"#)])[0].clone()]
@@ -258,6 +270,32 @@ async fn a_parquet_column_without_values_fixes_no_type() {
     let empty_file = create_parquet_file(Float64Array::from(vec![f64::NAN]));
     let files = [empty_file, create_column_file(&["counsel"])];
     assert_rows(&files, "", json!([{"id": 0}, {"id": 1, "a": "counsel"}])).await;
+}
+
+#[tokio::test]
+async fn a_timestamp_column_without_values_keeps_its_type() {
+    let files =
+        [create_parquet_file(TimestampSecondArray::from(vec![None])), create_column_file(&["2020-01-02"])];
+    assert_rows(&files, "", json!([{"id": 0}, {"id": 1, "a": "2020-01-02T00:00:00.000Z"}])).await;
+}
+
+#[tokio::test]
+async fn local_dates_need_a_declaration_for_a_string_attribute_of_the_namespace() {
+    let mut schema = Schema::new(1, pagevec_index::Metric::Cosine, pagevec_index::IdType::Integer);
+    schema.attributes.insert("a".into(), pagevec_index::ScalarType::Text.into());
+    for (declaration, is_accepted) in [("{}", false), (r#"{"a": "string"}"#, true)] {
+        let types = TypeOptions { schema: parse_schema_flag(declaration).unwrap(), ..Default::default() };
+        let files = vec![create_column_file(&["01/02/2025"])];
+        let stream =
+            read_parts(files, &ReadOptions::default(), &types, Some(schema.clone()), 1 << 20, 2).await;
+        let result = stream.unwrap().parts.try_next().await.map(drop).map_err(|error| format!("{error:#}"));
+        assert!(
+            result
+                .as_ref()
+                .map_or_else(|error| !is_accepted && error.contains("has dates"), |()| is_accepted),
+            "{result:?}"
+        );
+    }
 }
 
 #[tokio::test]
