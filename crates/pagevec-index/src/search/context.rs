@@ -50,6 +50,16 @@ impl<B: SearchBackend> Context<'_, B> {
         tasks: Vec<(SegmentKey, Work)>,
         work: &mut SearchOutput,
     ) -> Result<Vec<StepReply>, B::Error> {
+        Ok(self.run_tasks(query, tasks, work).await?.into_iter().flat_map(|reply| reply.steps).collect())
+    }
+
+    /// Like [`Self::run_stage`], but returns one reply for each task.
+    pub async fn run_tasks(
+        &self,
+        query: &ScanQuery,
+        tasks: Vec<(SegmentKey, Work)>,
+        work: &mut SearchOutput,
+    ) -> Result<Vec<TaskReply>, B::Error> {
         let (runs, keys) = (self.index.get_runs(), Vec::from_iter(tasks.iter().map(|task| task.0)));
         let Some(&(first_run, _)) = keys.first() else { return Ok(Vec::new()) };
         let basis_ids: Vec<_> = keys.iter().map(|key| runs[key.0 as usize].get_basis_id()).collect();
@@ -67,7 +77,7 @@ impl<B: SearchBackend> Context<'_, B> {
         work.segment_task_count += keys.len() as u32;
         work.scanned_code_count += replies.iter().map(|reply| reply.scanned_code_count).sum::<u64>();
         work.sign_scan_row_count += replies.iter().map(|reply| reply.sign_scan_row_count).sum::<u64>();
-        Ok(replies.into_iter().flat_map(|reply| reply.steps).collect())
+        Ok(replies)
     }
 
     /// Returns those of the rows at `keys` that are in runs, are live and match the filter. Adds the cost to `work`.

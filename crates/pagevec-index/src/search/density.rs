@@ -14,8 +14,6 @@ const UNIT_GROUP_RANK: usize = 64;
 const DISTANCE_SLOPE: f32 = 8.0;
 /// Ranks count from this many rows.
 const MIN_RANK: f32 = 6_000.0;
-/// The standard deviation of the cosine between a row's residual in its group and the direction of a query.
-const MARGIN_DEVIATION: f32 = 0.08;
 
 /// Returns the fraction of the neighbors per row of each group.
 pub(super) fn estimate_densities(distances: &[f32], row_counts: &[f32]) -> Vec<f32> {
@@ -52,8 +50,14 @@ pub(super) fn estimate_densities(distances: &[f32], row_counts: &[f32]) -> Vec<f
 }
 
 /// Returns the fraction of each group's rows that are expected within the squared distance `bound`. Takes the routing
-/// `distances` and the `radii` of the groups.
-pub(super) fn estimate_fractions_within_bound(distances: &[f32], radii: &[f32], bound: f32) -> Vec<f32> {
+/// `distances` and the `radii` of the groups, and the standard `deviation` of the cosine between a residual and the
+/// direction of the query.
+pub(super) fn estimate_fractions_within_bound(
+    distances: &[f32],
+    radii: &[f32],
+    bound: f32,
+    deviation: f32,
+) -> Vec<f32> {
     let mut fractions = vec![0.0; distances.len()];
     Cpu::detect().vectorize(
         #[inline(always)]
@@ -62,8 +66,7 @@ pub(super) fn estimate_fractions_within_bound(distances: &[f32], radii: &[f32], 
                 let squared_distance = (distance - RADIUS_WEIGHT * radius * radius).max(0.0);
                 let shape = CellShape::new(CellDistance { squared_distance, radius, error: 0.0 });
                 // `min` also replaces the NaN of an overflow.
-                *fraction =
-                    compute_normal_probability(-shape.compute_margin(bound).min(1.0) / MARGIN_DEVIATION);
+                *fraction = compute_normal_probability(-shape.compute_margin(bound).min(1.0) / deviation);
             }
         },
     );

@@ -3,7 +3,7 @@
 use super::boost::compute_alignment;
 use super::model::{CellShape, RowCells};
 use super::protocol::TraversalStep;
-use super::row_selection::ScanStatistics;
+use super::row_selection::{ScanStatistics, SegmentMatches};
 use super::segment_scan::SegmentScan;
 use super::sign_scan::needs_sign_scan;
 use crate::ResolvedFilter;
@@ -32,14 +32,16 @@ pub(super) fn scan_few_matches(scan: &mut SegmentScan) -> bool {
 pub(super) fn compute_match_statistics(scan: &mut SegmentScan, step: &TraversalStep) -> ScanStatistics {
     let scan_step = &scan.query.steps[step.index];
     let row_count = u64::from(scan.segment.get_row_count());
+    let selectivity = scan.selection.statistics.matching_row_count as f32 / row_count as f32;
     let mut statistics = ScanStatistics {
         covered_row_count: row_count,
         segment_row_count: row_count,
+        segment_matches: SegmentMatches::from_complete_scan(selectivity),
         ..scan.selection.compute_statistics(scan.pool.find_bound(scan_step.width))
     };
     if step.index == 0 && scan_step.bound.is_infinite() {
         statistics.alignment = compute_alignment(&scan.pool.find_nearest_rows(scan_step.width));
-        statistics.needs_sign_scan = Some(needs_sign_scan(scan, statistics.alignment));
+        statistics.needs_sign_scan = Some(needs_sign_scan(scan, statistics.alignment, selectivity));
     }
     statistics
 }

@@ -32,6 +32,7 @@ mod protocol;
 mod range_cover;
 mod read_plan;
 mod region_tree;
+mod remainder;
 mod request;
 mod rerank;
 mod rotated_queries;

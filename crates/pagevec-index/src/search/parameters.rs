@@ -14,7 +14,7 @@ pub const MAX_EFFORT: u8 = 40;
 pub const DEFAULT_EFFORT: u8 = 12;
 
 /// The share of neighbors that a calibrated effort is assumed to miss.
-const CALIBRATED_MISS_SHARE: f32 = 0.03;
+pub(super) const CALIBRATED_MISS_SHARE: f32 = 0.03;
 /// Effort levels that divide the share of missed neighbors by `e`.
 pub(super) const LEVELS_PER_LOG_MISS: f32 = 6.5;
 /// Effort levels that the scan gains when the rows grow by the factor `e`.

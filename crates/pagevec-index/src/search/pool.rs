@@ -206,6 +206,13 @@ impl Pool {
         std::mem::take(&mut self.rows)
     }
 
+    pub fn remove_row(&mut self, key: RowKey) {
+        if let Some(index) = self.rows.iter().position(|row| row.key == key) {
+            self.rows.remove(index);
+            self.sorted_count -= usize::from(index < self.sorted_count);
+        }
+    }
+
     pub fn retain_rows(&mut self, is_retained: impl Fn(&RowEstimate) -> bool) {
         self.sort_rows();
         self.rows.retain(|row| is_retained(&row.estimate));

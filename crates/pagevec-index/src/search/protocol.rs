@@ -38,6 +38,8 @@ pub(super) struct ScanStep {
     pub bound: f32,
     /// The nearest rows of those stages that no earlier step has.
     pub rows: PodVec<RowEstimate>,
+    /// The keys of `rows`, if a task may search one of their segments again. Otherwise it is empty.
+    pub row_keys: Vec<RowKey>,
 }
 
 impl PageLister for ScanQuery {
@@ -71,7 +73,8 @@ impl ScanQuery {
 
     /// Returns this query with steps of `widths` that have no bounds.
     pub(super) fn with_widths(&self, widths: impl IntoIterator<Item = usize>) -> Self {
-        let create_step = |width| ScanStep { width, bound: f32::INFINITY, rows: PodVec::default() };
+        let create_step =
+            |width| ScanStep { width, bound: f32::INFINITY, rows: PodVec::default(), row_keys: Vec::new() };
         Self { steps: widths.into_iter().map(create_step).collect(), ..self.clone() }
     }
 }

@@ -5,11 +5,12 @@ use std::ops::Range;
 use pagevec_vector::{compute_dot_product, sum_terms};
 use rustc_hash::FxHashSet;
 
-use super::density::{estimate_densities, estimate_fractions_within_bound};
-use super::descent::{Descent, PROBE_COUNT, Role};
+use super::density::estimate_densities;
+use super::descent::{Descent, ExpandedSegment, PROBE_COUNT, Role};
 use super::math::{compute_logarithm, list_smallest};
 use super::parameters::BLOCK_SCORE_PER_LEVEL;
 use super::protocol::{StepMode, TraversalStep};
+use super::remainder::{Remainder, StepCoverage, StepResult};
 use super::segment_traversal::FIRST_BATCH_BLOCK_COUNT;
 use super::selectivity::compute_filter_spread;
 use super::steps::get_step_width;
@@ -23,11 +24,9 @@ const EXPANSIONS_PER_CHOICE: usize = 2;
 const MAX_TASK_COST_FRACTION: f32 = 0.14;
 /// Followers keep this fraction of the extra effort, however many they are.
 const MIN_EXTRA_EFFORT_FRACTION: f32 = 0.5;
-/// The weight of the densities that follow from the bound of a filtered search.
-const BOUND_MODEL_WEIGHT: f32 = 0.5;
 
 /// A segment to search in one step.
-type Visit = (SegmentKey, TraversalStep);
+pub(super) type Visit = (SegmentKey, TraversalStep);
 
 /// A segment that a search may visit.
 pub(crate) struct LikelyVisit {
@@ -58,8 +57,6 @@ pub(super) struct Router<'a> {
     /// The fraction of the neighbors per row of each group of the descent.
     densities: Vec<f32>,
     entries: Vec<SegmentKey>,
-    /// The bound of the first step of a filtered search.
-    filter_bound: Option<f32>,
 }
 
 impl<'a> Router<'a> {
@@ -69,13 +66,7 @@ impl<'a> Router<'a> {
         query: &'a RotatedQueries,
         pruner: SegmentPruner,
     ) -> Result<Self, FormatError> {
-        Ok(Self {
-            index,
-            descent: Descent::new(index, query, pruner)?,
-            densities: vec![],
-            entries: vec![],
-            filter_bound: None,
-        })
+        Ok(Self { index, descent: Descent::new(index, query, pruner)?, densities: vec![], entries: vec![] })
     }
 
     pub fn count_entry_rows(&self) -> u64 {
@@ -83,11 +74,9 @@ impl<'a> Router<'a> {
         entries.map(|segment| segment.row_count as u64).sum()
     }
 
-    /// Takes the `selectivity` of the filter and the `bound` that the entry segments have found in the first step.
-    pub fn adapt_to_filter(&mut self, selectivity: f32, bound: f32) {
+    /// Takes the `selectivity` of the filter that the entry segments have measured in the first step.
+    pub fn adapt_to_filter(&mut self, selectivity: f32) {
         self.descent.selectivity = selectivity;
-        self.filter_bound = Some(bound);
-        self.raise_densities_within_bound(bound);
     }
 
     /// Returns further entry segments for `steps`, which have no bound. Only a selective filter or deletes need more
@@ -192,6 +181,40 @@ impl<'a> Router<'a> {
         }
     }
 
+    pub fn count_expanded_segments(&self) -> usize {
+        self.descent.segments.len()
+    }
+
+    /// Returns what the tasks of `coverage` have left in the first `segment_count` expanded segments. Later steps have
+    /// expanded the others.
+    pub fn estimate_remainder<'b>(
+        &'b self,
+        segment_count: usize,
+        coverage: &'b StepCoverage,
+        result: StepResult,
+    ) -> Remainder<'b> {
+        Remainder::new(&self.descent, segment_count, coverage, result)
+    }
+
+    /// Returns the best visits to the remainder that the tasks of `coverage` have left. The bound of their `result` can be far
+    /// too large, so a stage at most triples the visited segments.
+    pub fn choose_further_visits(
+        &mut self,
+        coverage: &StepCoverage,
+        result: StepResult,
+        parameters: &SearchParameters,
+    ) -> Vec<Visit> {
+        let max_count = count_expansions(coverage.count_segments());
+        self.descent.expand_segments(count_expansions(coverage.count_segments() + max_count / 2));
+        let missed_count = self.descent.expand_missed_runs();
+        self.descent.expand_segments(self.descent.segments.len() + missed_count);
+        let tasks = self
+            .estimate_remainder(self.descent.segments.len(), coverage, result)
+            .list_further_tasks(parameters);
+        let best = list_smallest(tasks.iter().map(|task| -task.net_gain).enumerate(), max_count);
+        best.into_iter().map(|index| (tasks[index].key, tasks[index].step)).collect()
+    }
+
     /// Adds a sign scan to the `followers` of `step`, and a visit for it to each other of `segments` that is no entry.
     pub fn add_sign_scans(&self, step: usize, segments: &[SegmentKey], followers: &mut Vec<Visit>) {
         let mut visited_keys = FxHashSet::from_iter(self.entries.iter().copied());
@@ -237,29 +260,6 @@ impl<'a> Router<'a> {
             segment.fraction = factor * fraction;
             self.densities[segment.groups.clone()].iter_mut().for_each(|density| *density *= factor);
         }
-        if let Some(bound) = self.filter_bound {
-            self.raise_densities_within_bound(bound);
-        }
-    }
-
-    /// Gives each group at least the density of its expected matches within `bound`. Otherwise the groups nearest to the
-    /// query would keep almost all neighbors, even if the entry segments have found few matches in them.
-    fn raise_densities_within_bound(&mut self, bound: f32) {
-        let Descent {
-            segments, group_distances, group_row_counts: row_counts, group_radii, selectivity, ..
-        } = &mut self.descent;
-        let sum_rows = |values: &[f32], groups: &Range<usize>| {
-            compute_dot_product(&values[groups.clone()], &row_counts[groups.clone()])
-        };
-        let fractions = estimate_fractions_within_bound(group_distances, group_radii, bound);
-        let other_segments = segments.iter().filter(|segment| segment.role != Role::Entry);
-        let other_row_count: f32 = other_segments.map(|segment| sum_rows(&fractions, &segment.groups)).sum();
-        let entry_row_count = get_step_width(0) as f32 / *selectivity;
-        let scale = BOUND_MODEL_WEIGHT / (entry_row_count + other_row_count);
-        for (density, fraction) in self.densities.iter_mut().zip(fractions) {
-            *density = density.max(scale * fraction);
-        }
-        segments.iter_mut().for_each(|segment| segment.fraction = sum_rows(&self.densities, &segment.groups));
     }
 
     /// Returns the best `count` segments that are no entry segments, of `run` or of all runs.
@@ -276,7 +276,7 @@ impl<'a> Router<'a> {
         let net_gains = self.descent.segments.iter().map(|segment| {
             let row_counts = &self.descent.group_row_counts[segment.groups.clone()];
             let gain: f32 = sum_terms(&self.densities[segment.groups.clone()], row_counts, compute_gain);
-            gain - min_density * task_cost.min(MAX_TASK_COST_FRACTION * segment.row_count)
+            gain - min_density * compute_task_cost(segment, task_cost)
         });
         net_gains.collect()
     }
@@ -320,7 +320,12 @@ fn count_expansions(chosen_count: usize) -> usize {
     MIN_EXPANDED_SEGMENT_COUNT + EXPANSIONS_PER_CHOICE * chosen_count
 }
 
+/// Returns the cost of a task on `segment`, in rows of measured groups.
+pub(super) fn compute_task_cost(segment: &ExpandedSegment, task_cost: f32) -> f32 {
+    task_cost.min(MAX_TASK_COST_FRACTION * segment.row_count)
+}
+
 /// The density of neighbors in a block grows with the square root of its segment's `fraction` of them.
-fn compute_score_offset(fraction: f32) -> f32 {
+pub(super) fn compute_score_offset(fraction: f32) -> f32 {
     compute_logarithm(fraction.max(f32::EPSILON).sqrt())
 }

@@ -27,10 +27,36 @@ pub(super) struct ScanStatistics {
     pub segment_row_count: u64,
     /// The rows that are deleted or do not match, and whose first estimate is within the bound.
     pub excluded_row_count: u64,
+    /// The ordered pairs of a match and another row of its tile, and those of two matches.
+    pub row_pair_count: u64,
+    pub match_pair_count: u64,
+    /// The sum and the number of the results of [`measure_cosine_variance`](super::segment_scan::SegmentScan::measure_cosine_variance).
+    /// Each task with a candidate in the first step adds one.
+    pub cosine_variance_sum: f32,
+    pub cosine_variance_count: u32,
+    /// A merge does not keep this.
+    pub segment_matches: SegmentMatches,
     /// See [`compute_alignment`](super::boost::compute_alignment).
     pub alignment: Option<f32>,
     /// See [`needs_sign_scan`](super::sign_scan::needs_sign_scan).
     pub needs_sign_scan: Option<bool>,
+}
+
+/// What one task knows about the matches in the groups that it has expanded.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct SegmentMatches {
+    /// About the fraction of their rows that match.
+    pub selectivity: f32,
+    /// It is larger than `selectivity` only if the task has scanned none of the blocks that have a match.
+    pub max_selectivity: f32,
+    /// Whether the task has scanned all matches of the segment.
+    pub are_all_scanned: bool,
+}
+
+impl SegmentMatches {
+    pub fn from_complete_scan(selectivity: f32) -> Self {
+        Self { selectivity, max_selectivity: selectivity, are_all_scanned: true }
+    }
 }
 
 impl ScanStatistics {
@@ -42,6 +68,10 @@ impl ScanStatistics {
             self.covered_row_count += other.covered_row_count;
             self.segment_row_count += other.segment_row_count;
             self.excluded_row_count += other.excluded_row_count;
+            self.row_pair_count += other.row_pair_count;
+            self.match_pair_count += other.match_pair_count;
+            self.cosine_variance_sum += other.cosine_variance_sum;
+            self.cosine_variance_count += other.cosine_variance_count;
             self.alignment = self.alignment.or(other.alignment);
             self.needs_sign_scan = self.needs_sign_scan.or(other.needs_sign_scan);
         }
@@ -50,6 +80,20 @@ impl ScanStatistics {
     /// Returns about which fraction of the rows near the query match the filter.
     pub fn compute_selectivity(&self) -> f32 {
         ((self.matching_row_count + 1) as f32 / (self.covered_row_count + 1) as f32).min(1.0)
+    }
+
+    /// Returns the fraction of the rows beside a match that match too. It equals the selectivity if the filter is independent
+    /// of the vectors, and is larger if the matches are clustered.
+    pub fn compute_local_selectivity(&self) -> f32 {
+        (self.match_pair_count as f32 / self.row_pair_count.max(1) as f32).max(self.compute_selectivity())
+    }
+
+    /// Returns the standard deviation of the cosine between a residual and the direction of the query. It is about the inverse
+    /// square root of the intrinsic dimension, which is at most `dimension`.
+    pub fn compute_cosine_deviation(&self, dimension: usize) -> f32 {
+        (self.cosine_variance_sum / self.cosine_variance_count.max(1) as f32)
+            .max(1.0 / dimension as f32)
+            .sqrt()
     }
 
     /// Returns about how many rows are as near as the `width` nearest ones that are live and match the filter.
@@ -204,7 +248,10 @@ impl RowSelector for &mut RowSelection<'_> {
         let evaluate = |filter: &ResolvedFilter| filter.evaluate_word(first_row as usize, row_count as usize);
         let mask = self.filter.as_ref().map_or(u64::MAX >> (64 - row_count), evaluate);
         self.statistics.scanned_row_count += if mask == 0 { 0 } else { u64::from(row_count) };
-        self.statistics.matching_row_count += u64::from(mask.count_ones());
+        let match_count = u64::from(mask.count_ones());
+        self.statistics.matching_row_count += match_count;
+        self.statistics.row_pair_count += match_count * u64::from(row_count - 1);
+        self.statistics.match_pair_count += match_count * match_count - match_count;
         mask
     }
 

@@ -1,9 +1,10 @@
 //! Scans the codes of segments into a pool.
 
 use pagevec_vector::{Cpu, Estimate, RotatedQuery, ScanLimit, Scanner, prefetch};
+use rustc_hash::FxHashSet;
 
 use super::ScanQuery;
-use super::model::RowCells;
+use super::model::{CellShape, RowCells};
 use super::pool::{Pool, RowEstimate};
 use super::row_selection::RowSelection;
 use super::ties::CopyNoise;
@@ -68,6 +69,8 @@ pub(super) struct SegmentScan<'a> {
     pub refinement: Option<(&'a QuantizedRows, &'a [f32])>,
     pub pool: &'a mut Pool,
     pub sign_scan_row_count: u64,
+    /// The positions of the rows that an earlier task has returned, and that are in `pool` as guides.
+    pub known_positions: FxHashSet<u32>,
 }
 
 impl<'a> SegmentScan<'a> {
@@ -92,6 +95,7 @@ impl<'a> SegmentScan<'a> {
             refinement: None,
             pool,
             sign_scan_row_count: 0,
+            known_positions: FxHashSet::default(),
         })
     }
 
@@ -110,10 +114,34 @@ impl<'a> SegmentScan<'a> {
             }
             let cells = cells.get(row.block_index as usize).copied().unwrap_or_default();
             let key = (self.source, segment.get_first_position() + row.row);
+            if self.known_positions.contains(&key.1) {
+                continue;
+            }
             let radius = segment.codes.get_centroids().get_radius(blocks[row.block_index as usize] as usize);
             let noise = CopyNoise::round_estimate(&mut row, radius, &query.parameters, self.scanner);
             pool.insert_row(key, RowEstimate::new(&row, noise, cells, &query.parameters));
         }
+    }
+
+    /// Returns the variance of the cosine between the direction of the query and a residual in the block of the row at
+    /// `position`. It includes the excluded rows, since a filter can leave only those on one side of a block.
+    pub fn measure_cosine_variance(&mut self, position: u32) -> f32 {
+        let codes = &self.segment.codes;
+        let block = codes.find_block(position - self.segment.get_first_position());
+        let mut shape = CellShape::default();
+        let record_shape = |_, block_shape| shape = block_shape;
+        codes.get_centroids().measure_cells(
+            self.scanner.query(),
+            block..block + 1,
+            CellShape::new,
+            record_shape,
+        );
+        let limit = ScanLimit { squared_distance: f32::INFINITY, error_multiple: 0.0 };
+        self.scanner.scan_blocks(codes, &[block as u32], limit, |_, _| u64::MAX, self.estimates);
+        let row_count = self.estimates.len().max(1) as f32;
+        let cosines = self.estimates.drain(..).map(|row| shape.compute_margin(row.squared_distance));
+        // `min` also replaces the NaN of an overflow.
+        cosines.map(|cosine| (cosine * cosine).min(1.0)).sum::<f32>() / row_count
     }
 
     /// Scans every block, in batches that start small so that the bound tightens early.

@@ -5,24 +5,28 @@
 
 use super::math::keep_smallest;
 use super::segment_scan::SegmentScan;
+use super::selectivity::correct_alignment;
 use super::{IndexView, ScanQuery, SegmentKey};
 use crate::ResolvedFilter;
 
 /// A sign scan may add this many blocks even to the traversal of a small segment.
 const MIN_BLOCK_LIMIT: usize = 4;
 
-/// Returns whether the query of an entry segment's `scan` needs a sign scan, given its `alignment` there.
+/// Returns whether the query of an entry segment's `scan` needs a sign scan, given its `alignment` and the
+/// `selectivity` of its filter there.
 ///
-/// A filter lowers the alignment of every query. The query's spectrum does not depend on it, so a filtered query
-/// qualifies only in a segment that can compare spectra.
-pub(super) fn needs_sign_scan(scan: &SegmentScan, alignment: Option<f32>) -> bool {
+/// A filter lowers the alignment of every query. The query's spectrum does not depend on it, and a segment that cannot
+/// compare spectra corrects the alignment instead.
+pub(super) fn needs_sign_scan(scan: &SegmentScan, alignment: Option<f32>, selectivity: f32) -> bool {
     let parameters = &scan.query.parameters;
     if alignment.unwrap_or(0.0) >= parameters.max_sign_scan_alignment {
         return false;
     }
     match scan.segment.codes.compute_trailing_energy_ratio(scan.scanner.query()) {
         Some(ratio) => ratio >= parameters.min_sign_scan_energy_ratio,
-        None => alignment.is_some() && scan.query.filter.is_none(),
+        None => alignment.is_some_and(|alignment| {
+            correct_alignment(alignment, selectivity) < parameters.max_sign_scan_alignment
+        }),
     }
 }
 

@@ -30,7 +30,17 @@ pub fn execute_scan(
             _ if scan.selection.filter.as_ref().is_some_and(ResolvedFilter::matches_nothing) => {
                 StepList::new()
             }
-            Work::Traverse(steps) => traverse_segment(&mut scan, &mut frontier, steps)?,
+            Work::Traverse(steps) => {
+                let mut replies = traverse_segment(&mut scan, &mut frontier, steps)?;
+                if let Some(StepReply { index: 0, candidates, statistics: Some(statistics), .. }) =
+                    replies.first_mut()
+                    && let Some(nearest) = candidates.first()
+                {
+                    statistics.cosine_variance_sum = scan.measure_cosine_variance(nearest.key.1);
+                    statistics.cosine_variance_count = 1;
+                }
+                replies
+            }
             Work::ScanAll => {
                 scan.scan_all_blocks();
                 (0..query.steps.len()).map(|step| collect_step(&mut scan, step)).collect()
@@ -80,7 +90,7 @@ fn traverse_segment(
     Ok(steps.iter().map(run_step).collect())
 }
 
-/// Counts the nearest rows of other segments that are in a task's pool.
+/// Counts the nearest rows of earlier tasks that are in a task's pool.
 #[derive(Default)]
 struct GuideRows {
     step_count: usize,
@@ -90,10 +100,22 @@ struct GuideRows {
 impl GuideRows {
     /// Adds the rows of the steps up to `step_index` to the pool of `scan`.
     fn insert_rows(&mut self, scan: &mut SegmentScan, step_index: usize) {
-        for &row in scan.query.steps[self.step_count..=step_index].iter().flat_map(|step| step.rows.iter()) {
-            // These rows only guide the search, so no bound makes them candidates.
-            scan.pool.insert_row((u32::MAX, self.row_count), RowEstimate { lower_bound: f32::NAN, ..row });
-            self.row_count += 1;
+        let (source, first_position) = (scan.source, scan.segment.get_first_position());
+        let positions = first_position..first_position + scan.segment.get_row_count();
+        for step in &scan.query.steps[self.step_count..=step_index] {
+            for (index, &row) in step.rows.iter().enumerate() {
+                let own_key =
+                    step.row_keys.get(index).filter(|key| key.0 == source && positions.contains(&key.1));
+                if let Some(&key) = own_key {
+                    // A second estimate of the row would count twice in the bound.
+                    scan.pool.remove_row(key);
+                    scan.known_positions.insert(key.1);
+                }
+                // These rows only guide the search, so no bound makes them candidates.
+                let key = own_key.copied().unwrap_or((u32::MAX, self.row_count));
+                scan.pool.insert_row(key, RowEstimate { lower_bound: f32::NAN, ..row });
+                self.row_count += 1;
+            }
         }
         self.step_count = step_index + 1;
     }

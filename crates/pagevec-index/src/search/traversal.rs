@@ -2,6 +2,7 @@
 //!
 //! *Entry* segments are searched first, until they give a step a bound. The other segments that are worth a task then
 //! follow with that bound. One stage carries all steps whose bound is known, so steps add no round trips.
+//! Further stages follow only if a filter or deletes have excluded the rows near the query.
 
 use std::collections::BTreeMap;
 
@@ -10,8 +11,10 @@ use rustc_hash::FxHashSet;
 use super::boost::{compute_exclusion_excess, compute_extra_effort, find_probe_distance, is_truncated};
 use super::context::Context;
 use super::pool::{Pool, RowEstimate};
-use super::protocol::{StepList, StepReply, TraversalStep, Work};
-use super::router::Router;
+use super::protocol::{StepList, StepMode, StepReply, TraversalStep, Work};
+use super::remainder::{StepCoverage, StepResult};
+use super::router::{Router, Visit};
+use super::row_selection::SegmentMatches;
 use super::sign_scan::list_sign_scan_segments;
 use super::{ScanQuery, SearchBackend, SearchOutput, SegmentKey};
 use crate::RowId;
@@ -75,6 +78,8 @@ impl Traversal {
         let (mut pool, mut sent_keys) = (Pool::new(&query.parameters), FxHashSet::default());
         let (mut step, mut pooled_count) = (0, 0);
         let mut sign_scan_segments = Vec::new();
+        let mut coverages = Vec::from_iter(self.steps.iter().map(|_| StepCoverage::default()));
+        let mut segment_counts = Vec::new();
         loop {
             let mut visits = Vec::new();
             while let Some((found, scan_step)) = self.steps.get_mut(step).zip(query.steps.get_mut(step)) {
@@ -96,7 +101,7 @@ impl Traversal {
                     statistics.covered_row_count +=
                         router.count_entry_rows().saturating_sub(statistics.segment_row_count);
                     if step == 0 {
-                        router.adapt_to_filter(statistics.compute_selectivity(), nearest.bound);
+                        router.adapt_to_filter(statistics.compute_selectivity());
                     }
                 }
                 found.boundary.is_truncated = is_truncated(&query, statistics, &nearest);
@@ -113,6 +118,7 @@ impl Traversal {
                     router.add_sign_scans(step, &sign_scan_segments, &mut followers);
                 }
                 visits.extend(followers);
+                segment_counts.push(router.count_expanded_segments());
                 (step, pooled_count) = (step + 1, 0);
             }
             if visits.is_empty() && step < self.steps.len() {
@@ -126,17 +132,111 @@ impl Traversal {
                     found.boundary.is_truncated |=
                         compute_exclusion_excess(found.statistics.unwrap_or_default(), step.width) > 1.0;
                 }
-                return Ok(());
+                return self.search_remainder(context, router, &query, coverages, segment_counts).await;
             }
-            let mut tasks = BTreeMap::<SegmentKey, StepList<TraversalStep>>::new();
-            visits.into_iter().for_each(|(key, step)| tasks.entry(key).or_default().push(step));
-            let tasks = tasks.into_iter().map(|(key, steps)| (key, Work::Traverse(steps))).collect();
-            let replies = context.run_stage(&query, tasks, &mut self.work).await?;
-            self.merge_replies(replies);
+            self.run_visits(context, &query, visits, &mut coverages).await?;
         }
     }
 
-    fn merge_replies(&mut self, replies: Vec<StepReply>) {
+    /// Adds stages while the [remainder](super::remainder) of a step holds too many of its neighbors. `router` had expanded
+    /// `segment_counts` after each step that has a bound.
+    async fn search_remainder<'a, B: SearchBackend>(
+        &mut self,
+        context: &Context<'a, B>,
+        mut router: Router<'a>,
+        query: &'a ScanQuery,
+        mut coverages: Vec<StepCoverage>,
+        segment_counts: Vec<usize>,
+    ) -> Result<(), B::Error> {
+        let (index, parameters) = (context.index, &query.parameters);
+        let mut open_steps = BTreeMap::from_iter(segment_counts.into_iter().enumerate());
+        open_steps.retain(|&step, _| query.filter.is_some() || self.steps[step].boundary.is_truncated);
+        while let Some((&last_step, _)) = open_steps.last_key_value() {
+            let (stage_query, results) = self.create_further_query(query, last_step, index.get_dimension());
+            open_steps.retain(|&step, &mut segment_count| {
+                router
+                    .estimate_remainder(segment_count, &coverages[step], results[step])
+                    .needs_stage(parameters)
+            });
+            if open_steps.is_empty() {
+                break;
+            }
+            // The expansions for later steps must not affect earlier ones, so each stage has a new router.
+            router = Router::new(index, &query.rotated, index.create_pruner(query.get_filter()))?;
+            let mut visits = Vec::new();
+            open_steps.retain(|&step, segment_count| {
+                let previous_count = visits.len();
+                visits.extend(router.choose_further_visits(&coverages[step], results[step], parameters));
+                *segment_count = router.count_expanded_segments();
+                visits.len() > previous_count
+            });
+            self.run_visits(context, &stage_query, visits, &mut coverages).await?;
+            // A task repeats the candidates of earlier ones on its segment.
+            let mut keys = FxHashSet::default();
+            self.steps.iter_mut().for_each(|step| step.candidates.retain(|row| keys.insert(row.key)));
+        }
+        Ok(())
+    }
+
+    /// Returns `query` with the bounds and rows of all tasks so far, and the result of each step up to `last_step`.
+    fn create_further_query(
+        &self,
+        query: &ScanQuery,
+        last_step: usize,
+        dimension: usize,
+    ) -> (ScanQuery, Vec<StepResult>) {
+        let mut query = query.with_widths(query.steps[..=last_step].iter().map(|step| step.width));
+        let (mut pool, mut sent_keys) = (Pool::new(&query.parameters), FxHashSet::default());
+        let mut results = Vec::new();
+        for (index, (found, scan_step)) in self.steps.iter().zip(&mut query.steps).enumerate() {
+            found.candidates.iter().for_each(|row| pool.insert_row(row.key, row.estimate));
+            let nearest = pool.find_nearest_rows(scan_step.width);
+            let new_rows = nearest.rows.iter().filter(|row| sent_keys.insert(row.key));
+            (*scan_step.rows, scan_step.row_keys) = new_rows.map(|row| (row.estimate, row.key)).unzip();
+            scan_step.bound = nearest.bound;
+            results.push(StepResult {
+                index,
+                width: scan_step.width,
+                bound: nearest.bound,
+                is_truncated: found.boundary.is_truncated,
+                cosine_deviation: self.steps[0]
+                    .statistics
+                    .unwrap_or_default()
+                    .compute_cosine_deviation(dimension),
+                local_selectivity: found.statistics.unwrap_or_default().compute_local_selectivity(),
+            });
+        }
+        (query, results)
+    }
+
+    /// Runs one stage of `visits`, whose steps ascend, and records them in the `coverages` of their steps.
+    async fn run_visits<B: SearchBackend>(
+        &mut self,
+        context: &Context<'_, B>,
+        query: &ScanQuery,
+        visits: Vec<Visit>,
+        coverages: &mut [StepCoverage],
+    ) -> Result<(), B::Error> {
+        let mut steps_by_key = BTreeMap::<SegmentKey, StepList<TraversalStep>>::new();
+        visits.into_iter().for_each(|(key, step)| steps_by_key.entry(key).or_default().push(step));
+        let tasks = steps_by_key.iter().map(|(&key, steps)| (key, Work::Traverse(steps.clone()))).collect();
+        let replies = context.run_tasks(query, tasks, &mut self.work).await?;
+        for (reply, steps) in replies.into_iter().zip(steps_by_key.into_values()) {
+            for (position, step) in
+                steps.iter().enumerate().filter(|(_, step)| step.mode != StepMode::SignScan)
+            {
+                // A segment without a match reports no step.
+                let statistics = reply.steps.get(position).and_then(|step| step.statistics);
+                let matches = statistics
+                    .map_or(SegmentMatches::from_complete_scan(0.0), |statistics| statistics.segment_matches);
+                coverages[step.index].record_task(reply.key, step, matches);
+            }
+            self.merge_replies(reply.steps);
+        }
+        Ok(())
+    }
+
+    fn merge_replies(&mut self, replies: impl IntoIterator<Item = StepReply>) {
         for StepReply { index, candidates, boundary, statistics } in replies {
             let step = &mut self.steps[index];
             step.candidates.extend(candidates);

@@ -92,6 +92,11 @@ impl IndexView {
         Self { patched_attributes, ..self }
     }
 
+    /// Returns the names of the attributes that any overlay changes.
+    pub fn list_patched_attributes(&self) -> impl Iterator<Item = &str> {
+        self.patched_attributes.keys().map(String::as_str)
+    }
+
     /// Makes searches skip the segments that have none of the sorted `key_hashes`. Their filters must exclude other keys.
     pub fn with_key_hashes(self, key_hashes: Option<Arc<[u64]>>) -> Self {
         Self { key_hashes, ..self }

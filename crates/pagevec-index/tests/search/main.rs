@@ -3,6 +3,7 @@
 mod batch_scan;
 mod distance_limit;
 mod distributions;
+mod excluded_topics;
 mod hard_queries;
 mod known_issues;
 mod layers;

@@ -258,3 +258,22 @@ fn neighbors_that_share_only_a_name_are_found_in_a_larger_index() {
     let (recall, _) = model.measure_queries(&queries.concat(), &Default::default());
     assert!(recall >= 0.95, "scattered neighbors have a recall of {recall}");
 }
+
+/// At 128 dimensions no basis orders the components, so the alignment alone decides on a sign scan.
+#[test]
+fn a_filter_keeps_the_sign_scan_without_a_spectrum() {
+    let (model, queries) = &*SCATTERED_NEIGHBORS;
+    let count_sign_scans = |template: SearchRequest| {
+        let has_sign_scan = |query: &&Vec<f32>| {
+            let request = SearchRequest { vector: query.to_vec(), ..template.clone() };
+            model.index.search(request, DEFAULT_EFFORT).unwrap().sign_scan_row_count > 0
+        };
+        queries.iter().filter(has_sign_scan).count()
+    };
+    let unfiltered_count = count_sign_scans(SearchRequest::default());
+    let filtered_count = count_sign_scans(create_filtered_request(990));
+    assert!(
+        unfiltered_count > 0 && 10 * filtered_count >= 9 * unfiltered_count,
+        "{filtered_count} queries have a sign scan with a filter, and {unfiltered_count} without"
+    );
+}

@@ -52,3 +52,32 @@ fn selectivity_alone_triggers_no_extra_effort() {
         assert!(boosted_count <= 20, "{boosted_count} queries are boosted at residue_limit {residue_limit}");
     }
 }
+
+/// These filters leave a match in over a quarter of the blocks.
+#[test]
+fn recall_holds_for_a_wider_filter_on_large_norms() {
+    const ROW_COUNT: usize = 60_000;
+    const DIMENSION: usize = 64;
+    const INTRINSIC_DIMENSION: usize = 24;
+    let mut random = StdRng::seed_from_u64(4);
+    let [topics, axes] = [200, DIMENSION]
+        .map(|count| Vec::from_iter((0..count).map(|_| draw_direction(&mut random, INTRINSIC_DIMENSION))));
+    let mut log_norms = draw_gaussians(&mut random, ROW_COUNT + 60);
+    log_norms[..ROW_COUNT].sort_by(|left, right| right.total_cmp(left));
+    let draw_row = |(topic, log_norm): (&Vec<f32>, f32)| {
+        let latent = mix_vectors(&[(1.0, topic), (0.6, &draw_direction(&mut random, INTRINSIC_DIMENSION))]);
+        let row = Vec::from_iter(axes.iter().map(|axis| pagevec_vector::compute_dot_product(axis, &latent)));
+        let row = mix_vectors(&[(1.0, &row), (0.12, &draw_direction(&mut random, DIMENSION))]);
+        row.into_iter().map(move |value| log_norm.exp() * value)
+    };
+    let vectors = Vec::from_iter(topics.iter().cycle().zip(log_norms).flat_map(draw_row));
+    let (rows, queries) = vectors.split_at(ROW_COUNT * DIMENSION);
+    let mut model = Model { layout: Default::default(), ..Model::new(Metric::EuclideanSquared, DIMENSION) };
+    model.layout.copy_count = 0;
+    model.add_run(0, rows);
+    for match_count in [4_800, 9_000] {
+        let filter = Some(Filter::compare("id", Operator::Lt, pagevec_index::RowId::from(match_count)));
+        let (recall, _) = model.measure_queries(queries, &SearchRequest { filter, ..Default::default() });
+        assert!(recall >= 0.95, "recall {recall} with match_count {match_count}");
+    }
+}
