@@ -7,7 +7,7 @@ mod partitioned_layout;
 mod tests;
 
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use pagevec_catalog::RecallAlarm;
 use pagevec_error::Result;
 use pagevec_index::{
@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use self::attribute_filter::{AttributeFilter, choose_attribute_filter};
 pub use self::measurement::compute_strict_recall;
-use self::measurement::{EXTRA_EFFORT_STEP, MAX_EXTRA_EFFORT, Measurement, Sample};
+use self::measurement::{EXTRA_EFFORT_STEP, MAX_EXTRA_EFFORT, Measurement, SAFE_RECALL, Sample};
 pub use self::partitioned_layout::PartitionAnswer;
 use crate::validation::{QueryClass, RECALL_DEPTH, ValidationQuery};
 
@@ -117,6 +117,18 @@ pub trait Searcher: Sync {
         settings: SearchSettings,
     ) -> impl Future<Output = Result<Option<SearchOutput>>> + Send;
 
+    /// Returns the distances of the [`RECALL_DEPTH`] nearest rows that match `filter`, from a scan of all codes. Returns
+    /// `None` if that reaches its limit.
+    fn find_exact_distances(
+        &self,
+        query: &ExactQuery,
+        _query_number: u32,
+        filter: Filter,
+    ) -> impl Future<Output = Result<Option<Vec<f32>>>> + Send {
+        let settings = SearchSettings { effort: MAX_EFFORT, boost: EffortBoost::default() };
+        self.search(query, Some(filter), settings).map_ok(|output| output.as_ref().map(list_distances))
+    }
+
     /// Returns the attributes that validation queries filter on.
     fn list_attribute_names(&self) -> Vec<&str>;
 
@@ -210,9 +222,7 @@ impl<S: Searcher> RecallCheck<'_, S> {
                     (settings, derived_recalls, filtered_recalls, partition_query_recall) = result?
                 }
                 // The unmeasured classes may need the effort that stored rows do not.
-                None if previous.boost.max_extra_effort >= MAX_EXTRA_EFFORT
-                    || self.searcher.has_partitioned_layout() =>
-                {
+                None if previous.boost.max_extra_effort > 0 || self.searcher.has_partitioned_layout() => {
                     (scope, settings.effort) = (CheckScope::Rows, effort)
                 }
                 None => scope = CheckScope::Rows,
@@ -281,8 +291,8 @@ impl<S: Searcher> RecallCheck<'_, S> {
         Ok(())
     }
 
-    /// Raises the boost of `settings` as far as `kinds` need it for `limits`, and returns their recalls with it. If the largest
-    /// boost is too little, as when their alignments equal those of rows, it raises the effort while that helps.
+    /// Raises the boost of `settings` as far as `kinds` need it for `limits`, and returns their recalls with it. If no
+    /// boost suffices, as when their alignments are at least those of rows, it raises the effort while that helps.
     async fn raise_boost<const KIND_COUNT: usize>(
         &self,
         kinds: [QueryKind; KIND_COUNT],
@@ -310,7 +320,7 @@ impl<S: Searcher> RecallCheck<'_, S> {
             {
                 settings.boost = boost;
             } else if lowest_recall < minimum
-                && settings.boost.max_extra_effort >= MAX_EXTRA_EFFORT
+                && (settings.boost.max_extra_effort >= MAX_EXTRA_EFFORT || lowest_recall < SAFE_RECALL)
                 && settings.effort + EXTRA_EFFORT_STEP + MAX_EXTRA_EFFORT < MAX_EFFORT
             {
                 let required_recall = lowest_recall + MIN_MISS_REDUCTION * (1.0 - lowest_recall);
@@ -379,19 +389,23 @@ impl<S: Searcher> RecallCheck<'_, S> {
             FilterKind::Attribute => choose_attribute_filter(self.searcher, &query, number).await?,
             _ => None,
         };
-        let filter = match &attribute_filter {
-            Some(AttributeFilter { filter, .. }) => Some(filter.clone()),
-            None => filter_kind.create_id_filter(class, rows),
+        let (filter, distances) = match attribute_filter {
+            Some(AttributeFilter { filter, exact_distances }) => (Some(filter), exact_distances),
+            None => {
+                let filter = filter_kind.create_id_filter(class, rows);
+                let is_match = |id| filter.iter().all(|filter| filter.matches(id, &Default::default()));
+                let distances = rows.iter().filter(|row| is_match(&row.0)).map(|row| row.1).collect();
+                (filter, distances)
+            }
         };
-        let is_match = |id| match &attribute_filter {
-            Some(AttributeFilter { matching_ids, .. }) => matching_ids.contains(id),
-            None => filter.iter().all(|filter| filter.matches(id, &Default::default())),
-        };
-        let distances: Vec<f32> = rows.iter().filter(|row| is_match(&row.0)).map(|row| row.1).collect();
         let output = self.searcher.search(&query, filter, settings).await?;
         let is_own_vector = class == QueryClass::Row && query.excluded_id.is_some();
         Ok(output.map(|output| Sample::new(&output, &distances, is_own_vector)))
     }
+}
+
+pub(super) fn list_distances(output: &SearchOutput) -> Vec<f32> {
+    output.hits.iter().map(|hit| hit.distance).collect()
 }
 
 fn choose_effort_step(measurement: &Measurement) -> u8 {

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::{
-    Attributes, DEFAULT_EFFORT, ExactQuery, Filter, IndexView, LogView, Operator, RowId, Schema, Search,
-    SearchOutput, SearchParameters, SearchRequest, SelectMode, SelectQuery, Strategy, hash_partition_key,
+    Attributes, DEFAULT_EFFORT, ExactQuery, Filter, IndexView, LogView, Operator, RowId, ScalarType, Schema,
+    Search, SearchOutput, SearchParameters, SearchRequest, SelectMode, SelectQuery, Strategy,
+    hash_partition_key,
 };
 use pagevec_serving::state::{find_import, list_committed_imports};
 use pagevec_serving::{Artifacts, Backend, LoadedIndex, LoadedVersion, ReadSet};
@@ -19,7 +20,9 @@ use tokio::sync::Semaphore;
 use super::sampling::{RECALL_DEPTH, ValidationQuery};
 use super::set::{NeighborLists, ValidationSet};
 use crate::scheduling::retry::retry_transient;
-use crate::validation::recall_check::{CONCURRENT_QUERY_COUNT, PartitionAnswer, SearchSettings, Searcher};
+use crate::validation::recall_check::{
+    CONCURRENT_QUERY_COUNT, PartitionAnswer, SearchSettings, Searcher, list_distances,
+};
 use crate::validation::validator::Validator;
 
 /// Until a query has been compared with every run, a *wide search* of the others' codes supplies its neighbors. It counts as
@@ -71,6 +74,9 @@ struct PartitionQuery {
     exact_distances: Vec<f32>,
 }
 
+/// A filter, and the distances of the nearest rows that match it, unless their search has reached its limit.
+type ExactSearch = (Filter, Option<Vec<f32>>);
+
 pub struct CandidateSearcher<'a> {
     validator: &'a Validator,
     limits: &'a SearchLimits,
@@ -81,6 +87,10 @@ pub struct CandidateSearcher<'a> {
     partition_key: Option<&'a str>,
     /// By query number.
     partition_queries: Mutex<BTreeMap<u32, Arc<PartitionQuery>>>,
+    /// The attributes that validation queries filter on.
+    attribute_names: Vec<&'a str>,
+    /// By query number, the filters that have needed an exact search, and its results.
+    exact_searches: Mutex<BTreeMap<u32, Vec<ExactSearch>>>,
     /// By query number, the runs that need a wide search, and the neighbors after it.
     unsearched_runs: BTreeMap<u32, RoaringBitmap>,
     searched_lists: Mutex<NeighborLists>,
@@ -105,6 +115,8 @@ impl<'a> CandidateSearcher<'a> {
             published_effort: base.get_effort(),
             partition_key: find_partition_key(base).filter(|_| index.has_partitioned_layout()),
             partition_queries: Mutex::default(),
+            attribute_names: list_filter_attributes(&index.view, base.get_schema()),
+            exact_searches: Mutex::default(),
             unsearched_runs: set.list_unsearched_runs(&index.manifest),
             searched_lists: Mutex::default(),
             is_overloaded: AtomicBool::new(false),
@@ -140,7 +152,7 @@ impl<'a> CandidateSearcher<'a> {
             let request = SearchRequest { strategy: Strategy::Exhaustive, ..request.clone() };
             let create_search = |_| Search::new(view.clone(), request.clone(), self.published_effort);
             let Some(output) = self.run_search(1, create_search).await? else { return Ok(None) };
-            output.hits.iter().map(|hit| hit.distance).collect()
+            list_distances(&output)
         } else {
             let Some(exact) = self.complete_ground_truth(query).await? else { return Ok(None) };
             let rows = exact.neighbors.get_rows();
@@ -239,6 +251,27 @@ impl Searcher for CandidateSearcher<'_> {
         self.run_search(1, |view| Search::with_boost(view, request.clone(), effort, boost)).await
     }
 
+    async fn find_exact_distances(
+        &self,
+        query: &ExactQuery,
+        query_number: u32,
+        filter: Filter,
+    ) -> Result<Option<Vec<f32>>> {
+        let known_searches = self.exact_searches.lock().get(&query_number).cloned().unwrap_or_default();
+        if let Some((_, distances)) = known_searches.into_iter().find(|search| search.0 == filter) {
+            return Ok(distances);
+        }
+        let request = SearchRequest { filter: Some(filter.clone()), ..create_request(query, RECALL_DEPTH) };
+        let run_indexes = RoaringBitmap::from_iter(0..self.index.view.get_runs().len() as u32);
+        let create_search = |view| {
+            Search::with_verification(view, request.clone(), self.published_effort, run_indexes.clone())
+        };
+        let output = self.run_search(WIDE_SEARCH_PERMIT_COUNT, create_search).await?;
+        let distances = output.as_ref().map(list_distances);
+        self.exact_searches.lock().entry(query_number).or_default().push((filter, distances.clone()));
+        Ok(distances)
+    }
+
     fn has_partitioned_layout(&self) -> bool {
         self.partition_key.is_some()
     }
@@ -266,15 +299,8 @@ impl Searcher for CandidateSearcher<'_> {
         Ok(output.map(|output| PartitionAnswer { output, exact_distances: exact_distances.clone() }))
     }
 
-    /// Other attributes can have large columns, which the query nodes would load only for the check.
     fn list_attribute_names(&self) -> Vec<&str> {
-        let view = &self.index.view;
-        // An exhaustive search does not depend on where the matches are.
-        if view.is_always_exhaustive(view.get_row_count()) {
-            return Vec::new();
-        }
-        let largest_run = view.get_runs().iter().max_by_key(|run| run.get_row_count());
-        largest_run.map(|run| run.list_categorical_attributes()).unwrap_or_default()
+        self.attribute_names.clone()
     }
 
     async fn read_nearest_attributes(&self, query: &ExactQuery) -> Result<Attributes> {
@@ -291,6 +317,27 @@ impl Searcher for CandidateSearcher<'_> {
         });
         Ok(reply.await?.matches.into_iter().map(|row| row.id).collect())
     }
+}
+
+/// Returns the categorical attributes of `view`, and the filterable ones that its overlays change, except for floats and
+/// dates. Other attributes can have large columns, which the query nodes would load only for the check.
+fn list_filter_attributes<'a>(view: &'a IndexView, schema: &Schema) -> Vec<&'a str> {
+    // An exhaustive search does not depend on where the matches are.
+    if view.is_always_exhaustive(view.get_row_count()) {
+        return Vec::new();
+    }
+    let largest_run = view.get_runs().iter().max_by_key(|run| run.get_row_count());
+    let mut names = largest_run.map(|run| run.list_categorical_attributes()).unwrap_or_default();
+    for name in view.list_patched_attributes() {
+        let is_categorical = schema.attributes.get(name).is_some_and(|attribute| {
+            attribute.filterable
+                && !matches!(attribute.attribute_type.scalar, ScalarType::Float | ScalarType::Datetime)
+        });
+        if is_categorical && !names.contains(&name) {
+            names.push(name);
+        }
+    }
+    names
 }
 
 /// Returns the key of `base`, or else of a committed import, whose schema is adopted only by its publication.

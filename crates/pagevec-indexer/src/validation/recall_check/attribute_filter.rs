@@ -1,18 +1,20 @@
-//! Filters on attributes for validation queries. Their ground truth is the known neighbors that match.
+//! Filters on attributes for validation queries. Their ground truth is the known neighbors that match, or an exact search
+//! if those are too few, as they are behind a large excluded topic.
 
 use pagevec_error::Result;
 use pagevec_index::{ExactQuery, Filter, Operator, RowId, Value};
 
 use super::{RANGE_NEIGHBOR_COUNT, Searcher};
+use crate::validation::RECALL_DEPTH;
 
-/// A filter, and the ids of the known neighbors of a query that match it.
+/// A filter, and the ascending distances of the nearest rows of a query that match it.
 pub(super) struct AttributeFilter {
     pub filter: Filter,
-    pub matching_ids: Vec<RowId>,
+    pub exact_distances: Vec<f32>,
 }
 
-/// Returns a filter for the query with `query_number` that selects or excludes the value of its nearest row. Returns
-/// `None` if no known neighbor matches either.
+/// Returns a filter for the query with `query_number` that selects or excludes the value of its nearest row. A search
+/// with `limit.per` excludes values likewise. Returns `None` if no row is known to match either filter.
 pub(super) async fn choose_attribute_filter(
     searcher: &impl Searcher,
     query: &ExactQuery,
@@ -35,8 +37,16 @@ pub(super) async fn choose_attribute_filter(
     let known_rows = Filter::id_in(ids);
     for filter in filters {
         let matching_ids = searcher.select_ids(Filter::And(vec![known_rows.clone(), filter.clone()])).await?;
-        if !matching_ids.is_empty() {
-            return Ok(Some(AttributeFilter { filter, matching_ids }));
+        let matching_rows = query.neighbors.get_rows().iter().filter(|(id, _)| matching_ids.contains(id));
+        let mut exact_distances = Vec::from_iter(matching_rows.map(|&(_, distance)| distance));
+        if exact_distances.len() < RECALL_DEPTH
+            && let Some(distances) =
+                searcher.find_exact_distances(query, query_number, filter.clone()).await?
+        {
+            exact_distances = distances;
+        }
+        if !exact_distances.is_empty() {
+            return Ok(Some(AttributeFilter { filter, exact_distances }));
         }
     }
     Ok(None)

@@ -20,7 +20,7 @@ pub(super) const EXTRA_EFFORT_STEP: u8 = 2;
 const MIN_EXTRA_EFFORT: u8 = 8;
 pub(super) const MAX_EXTRA_EFFORT: u8 = 16;
 /// From this recall on, a class gets only the smallest boost, since a larger one also slows ordinary queries.
-const SAFE_RECALL: f64 = 0.965;
+pub(super) const SAFE_RECALL: f64 = 0.965;
 /// More extra effort helps a query that gets at least this fraction of it.
 const MIN_EFFECTIVE_BOOST_FRACTION: f32 = 0.25;
 /// The queries without tied neighbors have a mean of their own from this count on.

@@ -224,6 +224,16 @@ fn the_threshold_rises_for_a_class_that_overlaps_stored_rows() {
 }
 
 #[test]
+fn the_effort_rises_for_a_class_whose_alignment_exceeds_that_of_stored_rows() {
+    let mut searcher =
+        create_searcher(|class, effort| if class == Mean && effort < 14 { 0.946 } else { 0.99 });
+    searcher.min_derived_alignment = 0.7;
+    let report = run_check(&searcher, DEFAULT_SETTINGS, AllClasses).unwrap();
+    assert_eq!((report.settings.effort, report.alarm), (14, None));
+    assert!(report.mean_query_recall > Some(0.98), "{report:?}");
+}
+
+#[test]
 fn a_derived_class_that_no_boost_repairs_raises_an_alarm() {
     let searcher = create_searcher(|class, _| if class == Perturbed { 0.8 } else { 0.99 });
     let report = run_check(&searcher, DEFAULT_SETTINGS, AllClasses).unwrap();
@@ -260,7 +270,8 @@ async fn after_the_deadline_only_a_passing_sample_ends_the_check() {
     assert!(run_slow_check(0.9, 1).await.is_err());
 }
 
-/// Has the rows `0..1000` at the distances of their ids, and looks at the first `visible_count` and the last ten.
+/// Has the rows `0..1000` at the distances of their ids, and looks at the first `visible_count` and the last ten, unless its
+/// search is exhaustive.
 struct ShallowSearcher {
     visible_count: u64,
     /// Each matter has this many consecutive rows.
@@ -299,12 +310,13 @@ impl Searcher for ShallowSearcher {
         &self,
         _: &ExactQuery,
         filter: Option<Filter>,
-        _: SearchSettings,
+        settings: SearchSettings,
     ) -> Result<Option<SearchOutput>> {
+        let visible_count = if settings.effort == MAX_EFFORT { 990 } else { self.visible_count };
         let is_match = |id: &u64| {
             filter.iter().all(|filter| filter.matches(&(*id).into(), &self.create_attributes(*id)))
         };
-        let ids = (0..self.visible_count).chain(990..1000).filter(is_match).take(RECALL_DEPTH);
+        let ids = (0..visible_count).chain(990..1000).filter(is_match).take(RECALL_DEPTH);
         let hits = ids.map(|id| Hit { id: id.into(), distance: id as f32, vector: None, attributes: None });
         Ok(Some(SearchOutput { hits: hits.collect(), ..SearchOutput::default() }))
     }
@@ -322,6 +334,8 @@ fn a_search_that_misses_the_rows_behind_excluded_ones_raises_an_alarm() {
         (205, 100, 0.5, Some(RecallAlarm::LowExclusionRecall)),
         // Only the filter that excludes the nearest row's matter misses rows, and every second query has it.
         (210, 205, 0.75, Some(RecallAlarm::LowExclusionRecall)),
+        // That matter has all known neighbors.
+        (305, 300, 0.75, Some(RecallAlarm::LowExclusionRecall)),
     ] {
         let searcher = &ShallowSearcher { visible_count, matter_row_count };
         let check = RecallCheck { searcher, queries: &queries, row_count: 1000, deadline: None };
