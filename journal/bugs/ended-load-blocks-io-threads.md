@@ -12,4 +12,4 @@ and short scans run inline on the I/O threads, without the limit on queue delay 
 Probably the inline scans of newer queries then overtook the waiters. Resuming them in batches, or sending all scans of the node through that queue until it is empty, is untried.
 Checking the timer before the result was rejected: it would only turn a finished answer into a refusal.
 
-**Test.** That test is expected to fail. It fails with another message above 1,100 ms.
+**Test.** That test has its limit of a second again. It passes with 675 ms, but only because unrelated changes have altered the random draws. No seed that fails with the present code is known.

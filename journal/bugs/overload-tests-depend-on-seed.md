@@ -21,8 +21,8 @@ One attempt restarted the search as soon as the node had loaded another index, w
 against 1 without it, so it was dropped. Two options are untried. Searching the prepared index too doubles the work until its publication. Answering from the older index changes the version that a query sees.
 
 `store_that_is_slow_at_any_load_causes_no_refusal` asserts the ratio on the default seed, where it once held by chance: in one build, 2 of the 48 periods of 16 seeds violated it. With the head history, whose PUT
-draws one more latency per publication, the default seed has 171 ms against a limit of 160. For one release the test pooled eight seeds, which is weaker. It is strict again, and expected to fail, like
-`latency_is_normal_after_a_slow_store_on_every_seed`. Both first require no failure and 300 ms, and the pooled ratio is a test of its own. Requesting a flush each second does not reproduce the failure on any of 32 seeds.
+draws one more latency per publication, the default seed had up to 171 ms against a limit of 160. For one release the test pooled eight seeds, which is weaker. It is strict again, and passes by chance, while
+`latency_is_normal_after_a_slow_store_on_every_seed` is expected to fail. Both first require no failure and 300 ms, and the pooled ratio is a test of its own. Requesting a flush each second does not reproduce the failure on any of 32 seeds.
 
 A trace by stage shows bursts of up to ten slow queries, which also queue for the CPU for up to 40 ms. The indexer's `Refresh` makes a node read the head again, so the node starts searches on the old index for one more store latency.
 Sending the head with it, together with the early restart, should about halve their number. That was not tried. Answering from the older index would break the promise that a version is no older than the head when the query began.

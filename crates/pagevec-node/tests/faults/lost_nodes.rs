@@ -72,10 +72,8 @@ async fn no_successful_query_takes_a_second_after_a_tenth_of_the_machines_is_los
     assert_no_success_takes_a_second(&outcomes);
 }
 
-/// A known issue on some seeds: the end of a load fills the run queue of a coordinator. The assertion is last, so any
-/// other failure fails the test.
+/// Some other seeds fail the last assertion: see `journal/bugs/ended-load-blocks-io-threads.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a successful query has taken a second")]
 async fn no_successful_query_takes_a_second_while_a_tenth_of_the_nodes_is_replaced() {
     let (fleet, node_count) = start_fleet().await;
     let loss_outcomes = lose_tenth(&fleet, node_count, Fleet::kill_node, RELOAD_SECONDS).await;

@@ -281,9 +281,7 @@ async fn check_service_around_slow_store(fleet: &Fleet) {
     assert_service_around_slow_store(&slow_down_store(fleet).await);
 }
 
-/// A known issue on the default seed, like [`latency_is_normal_after_a_slow_store_on_every_seed`].
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the p99 exceeds 1.5 times that before the fault")]
 async fn store_that_is_slow_at_any_load_causes_no_refusal() {
     check_service_around_slow_store(&Fleet::start(4, Traffic::Uniform).await).await;
 }

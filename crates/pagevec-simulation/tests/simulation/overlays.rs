@@ -108,9 +108,8 @@ fn compaction_keeps_the_patches_of_a_flush_whose_reply_is_outstanding() {
     });
 }
 
-/// A known issue: the compaction does not wait for that reply, so it writes its overlay twice.
+/// With other store latencies, the compaction overtakes that reply, and writes its overlay twice.
 #[test]
-#[should_panic(expected = "late patches were resolved again")]
 fn compaction_resolves_late_patches_once_while_the_reply_to_a_flush_is_outstanding() {
     run_scenario(Topology::default(), async |simulation| {
         let resolution_count = flush_patches_during_compaction(&simulation, Duration::ZERO).await;
