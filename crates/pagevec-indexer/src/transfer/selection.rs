@@ -11,7 +11,7 @@ use pagevec_index::{
     Filter, ID_FIELD, PartId, RowBatch, RowDigest, RowMatcher, Schema, VECTOR_FIELD, VersionSide,
 };
 use pagevec_serving::state::find_snapshot;
-use pagevec_serving::{Artifacts, MemoryClass, MemoryReservation, Namespace};
+use pagevec_serving::{Artifacts, LoadedVersion, MemoryClass, MemoryReservation, Namespace};
 use pagevec_storage::Priority;
 
 use super::export_service::{Export, ExportDescription, ExportService};
@@ -119,6 +119,29 @@ impl RowSelection {
         }
         Ok(filter)
     }
+}
+
+/// Returns the `filter` of `target` with the analyzers of `base`, if any of them differs. An export of `base` has the
+/// rows that those match.
+fn conform_to_base_analyzers(
+    filter: &Filter,
+    target: &LoadedVersion,
+    base: &LoadedVersion,
+) -> Result<Option<Filter>> {
+    let has_other_analyzer = filter.list_text_indexes().iter().any(|(name, index)| {
+        let base_analyzer =
+            base.get_schema().attributes.get(name).and_then(|attribute| attribute.text.full_text_search);
+        index.tokens.zip(base_analyzer).is_some_and(|(analyzer, base_analyzer)| analyzer != base_analyzer)
+    });
+    if !has_other_analyzer {
+        return Ok(None);
+    }
+    let mut base_filter = filter.clone();
+    base.get_schema().conform_filter(&mut base_filter).map_err(|error| error.with_context("since"))?;
+    // The parts omit the rows of shared runs. With complete indexes, no run that has the attribute is shared.
+    target.check_filter_indexes(Some(filter))?;
+    base.check_filter_indexes(Some(&base_filter))?;
+    Ok(Some(base_filter))
 }
 
 impl ExportService {
@@ -234,7 +257,14 @@ impl ExportService {
             (VersionSide::Base, Some(target)) => (target, Some(version)),
             _ => (version, other_version),
         };
-        let filter = selection.conform_to_schemas(target.get_schema(), base.map(|base| base.get_schema()))?;
+        let mut filter =
+            selection.conform_to_schemas(target.get_schema(), base.map(|base| base.get_schema()))?;
+        if let Some((filter, base)) = filter.as_mut().zip(base)
+            && let Some(base_filter) = conform_to_base_analyzers(filter, target, base)?
+            && side == VersionSide::Base
+        {
+            *filter = base_filter;
+        }
         let mut schema = target.get_schema().clone();
         schema.attributes.retain(|name, _| !selection.excluded_attributes.contains(name));
         let artifacts = Artifacts::new(&self.catalog.store, &namespace.name, Priority::Background);

@@ -2,7 +2,8 @@
 //!
 //! The expected rows follow from their numbers, so a dependency that tokenizes or encodes differently fails the test.
 
-use pagevec_index::{SchemaUpdate, WriteRequest};
+use pagevec_index::{PartId, SchemaUpdate, VersionSide, WriteRequest};
+use pagevec_node::{BaseSnapshot, RowSelection};
 use serde_json::{Value as Json, json};
 
 use super::*;
@@ -145,4 +146,40 @@ async fn stored_attribute_keeps_revision_0_until_it_is_indexed_again() {
     wait_until_settled(&node, FIXTURE.name).await;
     assert_eq!(count_prefix_rows().await.unwrap(), ROW_COUNT.div_ceil(3) as usize - 1);
     check_text_filters(&node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_since_a_snapshot_match_each_version_with_its_own_revision() {
+    let deployment = Deployment::load_directory(DIRECTORY_NAME, "").await;
+    let (node, scope) = (deployment.start_query_node().await, Scope::anonymous(FIXTURE.name));
+    node.get_retention_service().create_snapshot(FIXTURE.name, "base", None).await.unwrap();
+    let analyzer = json!({"stemming": true, "remove_stopwords": true, "ascii_folding": true, "revision": 1});
+    let schema = SchemaUpdate::from_json(&json!({"body": {"type": "string", "full_text_search": analyzer}}));
+    node.write(&scope, WriteRequest { schema: schema.unwrap(), ..WriteRequest::default() }).await.unwrap();
+    let selection = RowSelection {
+        // Only revision 1 ignores the soft hyphen.
+        filter: Filter::from_json(&json!(["body", "ContainsAllTokens", "ma\u{AD}il"])).ok(),
+        base: Some(BaseSnapshot { name: "base".into(), version: None }),
+        ..RowSelection::default()
+    };
+    let service = node.get_export_service();
+    let job_id = service.begin_export(FIXTURE.name, None, None).await.unwrap().job_id;
+    let error = service.describe_selection(FIXTURE.name, job_id, &selection).await.unwrap_err();
+    assert!(error.message.contains("incomplete"), "{error}");
+
+    deployment.start_indexer(FIXTURE).await;
+    wait_until_settled(&node, FIXTURE.name).await;
+    let job_id = service.begin_export(FIXTURE.name, None, None).await.unwrap().job_id;
+    let description = service.describe_selection(FIXTURE.name, job_id, &selection).await.unwrap();
+    for (side, part_count, expected_count) in [
+        (VersionSide::Base, description.base.unwrap().part_count, 0),
+        (VersionSide::Target, description.target.part_count, ROW_COUNT as usize / 3),
+    ] {
+        let mut row_count = 0;
+        for part in (0..part_count).map(|index| PartId { side, index }) {
+            row_count +=
+                service.get_selection_part(FIXTURE.name, job_id, &selection, part).await.unwrap().0.len();
+        }
+        assert_eq!(row_count, expected_count, "{side:?}");
+    }
 }
