@@ -125,6 +125,20 @@ fn plan_steps(record: &NamespaceRecord) -> Vec<Step<'_>> {
     steps
 }
 
+/// Returns the purge request that a restore keeps. `erased_version` is that of the current rows, which include those that
+/// an unpublished import has overwritten. A backup of format 1 has none, so each of its snapshots would block the request.
+fn choose_purge_version(
+    purge_version: u64,
+    erased_version: Option<u64>,
+    oldest_snapshot_version: Option<u64>,
+) -> u64 {
+    match erased_version {
+        Some(version) => purge_version.min(version),
+        None if oldest_snapshot_version.is_some_and(|version| version < purge_version) => purge_version,
+        None => 0,
+    }
+}
+
 struct NamespaceRestore<'a> {
     pool: &'a NodePool,
     directory: &'a OutputDirectory,
@@ -192,9 +206,10 @@ impl NamespaceRestore<'_> {
         let step_index = steps.len() as u32 - 1;
         let created_at_ms = self.record.current.metadata.created_at_ms;
         let mut history = self.record.history.clone();
-        // The restored rows include those that an unpublished import has overwritten.
+        let snapshot_versions = self.record.snapshots.iter().map(|(snapshot, _)| snapshot.original_version);
         let erased_version = self.record.current.metadata.erased_version;
-        history.purge_version = history.purge_version.min(erased_version.unwrap_or(u64::MAX));
+        history.purge_version =
+            choose_purge_version(history.purge_version, erased_version, snapshot_versions.min());
         let finish = RestoreChange::Finish { restore_id, step_index, created_at_ms, history };
         let version = self.send_change(finish).await?.version;
         Ok(format!("restored {} as version {version}", self.record.describe_content()))
@@ -245,5 +260,16 @@ impl NamespaceRestore<'_> {
             .await?;
         }
         job.wait_until_published().await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_of_format_1_keeps_only_a_purge_that_a_snapshot_blocks() {
+        let cases = [(Some(4), Some(9)), (Some(9), Some(9)), (None, Some(3)), (None, Some(9))];
+        assert_eq!(cases.map(|(erased, snapshot)| choose_purge_version(5, erased, snapshot)), [4, 5, 5, 0]);
     }
 }
