@@ -1,4 +1,4 @@
-# Build from the repository root: docker build --file deploy/Dockerfile --tag pagevec:0.3.0 .
+# Build from the repository root: docker build --file deploy/Dockerfile --tag pagevec:0.4.0 .
 # This file has not been built; see docs/operations.md.
 FROM rust:1.95-bookworm AS build
 WORKDIR /source

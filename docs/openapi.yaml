@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: pagevec
-  version: 0.3.0
+  version: 0.4.0
   description: >-
     Nearest-neighbor search over object storage, with a subset of turbopuffer's v2 API. docs/api.md is the manual.
     `x-access` is the least access that an operation needs on a node with API keys. A key with `actions` needs one of `x-actions`.

@@ -34,6 +34,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [The recall check](recall-check.md)
 - [Six kinds of queries with low recall](recall-regressions.md)
 - [The reported recall cases on new seeds](recall-on-new-seeds.md)
+- [Routing behind excluded rows](excluded-neighborhoods.md)
 - [The sign scan for rare names](sign-scan.md)
 - [Recall near large clusters of near-duplicates](near-duplicates.md)
 

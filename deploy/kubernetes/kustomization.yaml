@@ -11,7 +11,7 @@ components: []
 images:
   - name: pagevec
     newName: pagevec
-    newTag: 0.3.0
+    newTag: 0.4.0
 configMapGenerator:
   - name: pagevec
     literals:

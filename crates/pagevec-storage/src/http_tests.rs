@@ -373,7 +373,11 @@ async fn a_provider_that_hides_soft_delete_may_retain_objects() {
     let may_hide_retention = |backend: &crate::backend::Backend| {
         backend.retention_signs.may_hide_retention.load(std::sync::atomic::Ordering::Relaxed)
     };
-    let config = StoreConfig { url: "az://container".into(), ..create_config("s3://bucket") };
+    let config = StoreConfig::new(
+        "az://container",
+        Some(ENDPOINT.to_owned()),
+        Credentials::from_keys("test", "dGVzdA=="),
+    );
     assert!(may_hide_retention(&config.build_backend(RecordingConnector::default()).unwrap()));
     for header in [None, Some(("x-goog-generation", "41"))] {
         let (store, connector) = open_store(200, "", 0);
