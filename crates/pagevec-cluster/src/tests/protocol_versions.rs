@@ -2,11 +2,16 @@
 
 use super::*;
 
-async fn start_without_joining(fixture: &Fixture, protocol_version: u16) -> Result<Arc<Cluster>, Error> {
+async fn start_without_joining(
+    fixture: &Fixture,
+    name: &str,
+    protocol_version: u16,
+) -> Result<Arc<Cluster>, Error> {
     let config =
-        ClusterConfig { protocol_version, ..ClusterConfig::new(Role::All, 1 << 30, "other:80".into()) };
+        ClusterConfig { protocol_version, ..ClusterConfig::new(Role::All, 1 << 30, format!("{name}:80")) };
     let environment = fixture.store.get_environment().clone();
-    Cluster::start(config, fixture.store.clone(), environment, fixture.network.bind("other:1")).await
+    Cluster::start(config, fixture.store.clone(), environment, fixture.network.bind(&format!("{name}:1")))
+        .await
 }
 
 #[tokio::test(start_paused = true)]
@@ -14,7 +19,7 @@ async fn a_node_does_not_start_beside_a_running_fleet_of_another_protocol_versio
     for is_address_closed in [false, true] {
         let fixture = Fixture::new();
         let old_node = fixture.start_node("old").await;
-        let error = start_without_joining(&fixture, PROTOCOL_VERSION + 1).await.err().unwrap();
+        let error = start_without_joining(&fixture, "new", PROTOCOL_VERSION + 1).await.err().unwrap();
         assert!(error.message.contains("old:80") && error.message.contains("--standby"), "{error}");
 
         old_node.stop();
@@ -22,7 +27,7 @@ async fn a_node_does_not_start_beside_a_running_fleet_of_another_protocol_versio
             fixture.network.unbind("old:1");
         }
         let start = Instant::now();
-        start_without_joining(&fixture, PROTOCOL_VERSION + 1).await.unwrap();
+        start_without_joining(&fixture, "new", PROTOCOL_VERSION + 1).await.unwrap();
         assert!(!is_address_closed || start.elapsed() < Duration::from_secs(1));
     }
 }
@@ -30,11 +35,16 @@ async fn a_node_does_not_start_beside_a_running_fleet_of_another_protocol_versio
 #[tokio::test(start_paused = true)]
 async fn a_node_with_another_protocol_version_is_not_a_member() {
     let fixture = Fixture::new();
-    // Its startup precedes the heartbeats that would stop it.
-    let mut nodes = vec![start_without_joining(&fixture, PROTOCOL_VERSION - 1).await.unwrap()];
-    nodes.extend(fixture.start_nodes(2).await);
-    nodes[0].join().await.unwrap();
-    nodes[1].view.list_heartbeats(false).await.unwrap();
+    // All start before any has a heartbeat, which would stop those of the other version.
+    let mut nodes = Vec::new();
+    for version in [PROTOCOL_VERSION - 1, PROTOCOL_VERSION, PROTOCOL_VERSION] {
+        nodes.push(start_without_joining(&fixture, &format!("peer{}", nodes.len()), version).await.unwrap());
+    }
+    for node in &nodes {
+        node.register(|request: Echo| std::future::ready(Ok(request.payload)));
+        node.join().await.unwrap();
+        node.set_state(MemberState::Active).await;
+    }
     assert_one_cluster(&nodes[1..]).await;
     sleep(Duration::from_secs(1)).await;
     let error = call_echo(&nodes[1], &nodes[0]).await.unwrap_err();
