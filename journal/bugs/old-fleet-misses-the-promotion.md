@@ -5,4 +5,4 @@
 - **Cause:** An active node read the promotion record only before a creation, or after it had met a fenced head.
 - **Fix:** Each heartbeat round reads the record, and so does each creation after its swap. See [superseded fleets](../superseded-fleets.md).
 - **Cost:** One GET per creation. A creation that was prepared before the promotion can still take effect, because no object exists that a fence could replace.
-- **Test:** `busy_fleet_with_a_lower_store_latency_cannot_starve_the_fence` and `node_that_creates_a_namespace_after_a_promotion_commits_nothing_further`.
+- **Test:** `an_idle_fleet_notices_a_promotion_at_its_next_heartbeat` and `node_that_creates_a_namespace_after_a_promotion_commits_nothing_further`.

@@ -120,3 +120,13 @@ async fn a_secret_of_format_1_is_rewritten_in_the_current_format() {
     let (bytes, _) = fixture.store.get(key, Priority::Head).await.unwrap().unwrap();
     assert_eq!(bytes, pagevec_storage::seal(key, &secret));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_fleet_notices_a_promotion_at_its_next_heartbeat() {
+    let mut fixture = Fixture::new();
+    let old_nodes = fixture.start_nodes(2).await;
+    fixture.standby_name = Some("next".into());
+    fixture.start_node("new").await.activate_fleet().await.unwrap();
+    sleep(Duration::from_secs(6)).await;
+    assert!(old_nodes.iter().all(|node| node.is_standby()));
+}
