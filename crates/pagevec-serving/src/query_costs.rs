@@ -22,6 +22,9 @@ const MIN_BUDGET_PER_THREAD: Duration = Duration::from_millis(500);
 const MAX_UNQUEUED_DELAY: Duration = Duration::from_millis(250);
 /// Without a queue, the budget doubles each second up to this factor, so that few coordinators can use an idle fleet.
 const MAX_BUDGET_FACTOR: f64 = 4.0;
+/// A query occupies no owner between its stages and during its reads, so fewer running ones leave threads idle. The budget
+/// admits this many if the largest one can.
+const MIN_QUERIES_PER_THREAD: u32 = 3;
 /// The budgets that one key can use in all namespaces. One namespace cannot exceed it with its seven classes.
 const MAX_BUDGETS_PER_KEY: u32 = 7;
 /// The mean cost of a class is that of about this many recent queries.
@@ -161,7 +164,10 @@ impl CostLedger {
         if growth >= MAX_BUDGET_FACTOR {
             state.expire_idle_estimate(key);
         }
-        if state.is_share_used(key, self.min_budget.mul_f64(growth.min(MAX_BUDGET_FACTOR))) {
+        let mean_cost = state.flows.get(&key).map_or(Duration::ZERO, |flow| flow.mean_cost);
+        let overlap_factor = (mean_cost * MIN_QUERIES_PER_THREAD).div_duration_f64(MIN_BUDGET_PER_THREAD);
+        let factor = if overlap_factor <= MAX_BUDGET_FACTOR { growth.max(overlap_factor) } else { growth };
+        if state.is_share_used(key, self.min_budget.mul_f64(factor.min(MAX_BUDGET_FACTOR))) {
             return Err(report_refusal());
         }
         if state.flows.len() >= MAX_FLOW_COUNT {

@@ -62,3 +62,10 @@ async fn cost_of_one_query_expires_during_an_idle_period() {
     tokio::time::advance(Duration::from_secs(600)).await;
     assert!(fill_share(&ledger, tenant_id, &COUNT).len() >= 24, "an idle node refuses part of a burst");
 }
+
+#[tokio::test(start_paused = true)]
+async fn budget_behind_a_queue_admits_three_costly_queries_per_thread() {
+    let ledger = CostLedger::new(2);
+    let tenant_id = measure_cost(&ledger, Scope::new("first", "documents"), &COUNT, 375).await;
+    assert_eq!(fill_share(&ledger, tenant_id, &COUNT).len(), 6);
+}
