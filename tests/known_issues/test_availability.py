@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import build_upserts, create_stopwatch, generate_vectors
+from local_cluster import build_upserts, generate_vectors
 
 
 class ThroughputCollapsed(Exception):
@@ -45,18 +45,17 @@ def test_fleet_keeps_half_of_its_throughput_on_a_saturated_store_link(cluster):
 
     send_searches(nodes, queries, rate, 5)
     initial_bytes = count_read_bytes()
-    # It equals `rate`, unless the machine is too busy to serve that. The demand is then lower too.
-    normal_rate = len(send_searches(nodes, queries, rate, 5)) / 5
-    assert normal_rate > 0
+    send_searches(nodes, queries, rate, 5)
     demand_bytes_per_s = (count_read_bytes() - initial_bytes) / 5
     cluster.configure_store(client_bytes_per_second=int(0.8 * demand_bytes_per_s))
     success_rate = sum(10 <= end_s < 40 for end_s in send_searches(nodes, queries, rate, 40)) / 30
-    if success_rate < normal_rate / 2:
+    if success_rate < rate / 2:
         raise ThroughputCollapsed(
-            f"{success_rate:.0f} of {normal_rate:.0f} queries/s succeed on a link with 80% of the demand"
+            f"{success_rate:.0f} of {rate} queries/s succeed on a link with 80% of the demand"
         )
 
 
+@pytest.mark.wall_clock
 def test_silent_replicas_delay_neither_counts_nor_upserts(cluster):
     vectors = generate_vectors(80_000, 32)
     nodes = cluster.start_nodes(4, "query", memory_mib=5)
@@ -70,8 +69,8 @@ def test_silent_replicas_delay_neither_counts_nor_upserts(cluster):
         node.process.send_signal(signal.SIGSTOP)
 
     def send_timed_request(path, body):
-        read_seconds = create_stopwatch(committer, cluster.store)
-        return committer.send_request("POST", path, body), read_seconds()
+        start_time = time.monotonic()
+        return committer.send_request("POST", path, body), time.monotonic() - start_time
 
     with ThreadPoolExecutor(2) as pool:
         count = pool.submit(

@@ -13,6 +13,7 @@ class IdleConnectionsRetainedBuffers(Exception):
     pass
 
 
+@pytest.mark.wall_clock
 def test_idle_connections_release_the_buffers_of_large_headers(cluster):
     """Has a tenth of the connections that exceed the headroom of 1 GiB, and allows a tenth of it."""
     connection_count, limit_mib = 800, 102
@@ -30,7 +31,7 @@ def test_idle_connections_release_the_buffers_of_large_headers(cluster):
             with contextlib.suppress(OSError, http.client.HTTPException):
                 connection.request("POST", "/v2/namespaces/docs/query", body, headers)
                 connection.getresponse().read()
-        if not poll_condition(lambda: node.read_memory_mib() - initial_mib <= limit_mib, 5, node):
+        if not poll_condition(lambda: node.read_memory_mib() - initial_mib <= limit_mib, 5):
             raise IdleConnectionsRetainedBuffers(
                 f"{connection_count} idle connections retain {node.read_memory_mib() - initial_mib} MiB"
             )

@@ -161,7 +161,7 @@ async fn result_memory_counts_attribute_bytes_and_admits_medium_queries() {
     api.post_body("docs/query", json!({"limit": 101})).await.expect_success();
 
     // The search restarts when the memory is released, and then reads its records again. On a busy machine, the
-    // release can precede its refusal or follow its timeout.
+    // release can precede its refusal.
     wait_until("a search succeeds after a restart", async || {
         let unread = match unread.take() {
             Some(unread) => unread,
@@ -174,11 +174,7 @@ async fn result_memory_counts_attribute_bytes_and_admits_medium_queries() {
             drop(unread);
         };
         let (reply, ()) = tokio::join!(api.post_body("docs/query", &search), release);
-        if reply.status != 200 {
-            reply.expect_error(429, "overloaded", "memory pool");
-            return false;
-        }
-        assert_eq!(reply.body["rows"].as_array().unwrap().len(), 70);
+        assert_eq!(reply.expect_success()["rows"].as_array().unwrap().len(), 70);
         count_read_bytes() - initial_bytes > 71 * 800_000
     })
     .await;
@@ -212,7 +208,14 @@ async fn overload_and_store_outages_are_explicit() {
         Node::start(&store, &["--max-queries", "1", "--query-timeout", "3s", "--write-timeout", "3s"]).await;
     let api = &node.api;
     // A busy machine can exceed the short write timeout.
-    wait_until("a row is written", async || api.upsert_row("docs", 1).await.status == 200).await;
+    wait_until("a row is written", async || {
+        let reply = api.upsert_row("docs", 1).await;
+        let is_timeout =
+            ["deadline_exceeded", "outcome_unknown"].map(Json::from).contains(&reply.body["code"]);
+        assert!(reply.status == 200 || is_timeout, "{}", reply.body);
+        !is_timeout
+    })
+    .await;
 
     store.configure(|settings| settings.outage = Outage::Hang);
     let mut replies = futures::future::join_all((0..4).map(|_| api.count_rows("docs"))).await;
