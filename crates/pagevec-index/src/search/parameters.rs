@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::candidates::StepRow;
 use super::math::{compute_exponential, compute_logarithm};
+use super::steps::get_step_width;
 use super::{EffortBoost, IndexView, SearchRequest, Strategy};
+use crate::Filter;
 
 /// The effort at which search is exhaustive. Below it, one level scans about 1.3 times the level before.
 pub const MAX_EFFORT: u8 = 40;
@@ -17,6 +19,9 @@ pub const DEFAULT_EFFORT: u8 = 12;
 pub(super) const CALIBRATED_MISS_SHARE: f32 = 0.03;
 /// Effort levels that divide the share of missed neighbors by `e`.
 pub(super) const LEVELS_PER_LOG_MISS: f32 = 6.5;
+/// The effort levels that a search gains if its filter excludes a page of ids, as that of a cursor does. The rows that all
+/// earlier pages have missed are then its nearest. See `journal/bugs/later-pages-lose-recall.md`.
+const LATER_PAGE_LEVELS: u8 = 3;
 /// Effort levels that the scan gains when the rows grow by the factor `e`.
 const LEVELS_PER_LOG_ROW_COUNT: f32 = 0.72;
 /// A traversal ranks blocks within its segment, so the same rank is worse in a smaller one.
@@ -106,7 +111,10 @@ impl SearchParameters {
         let extra_levels =
             LEVELS_PER_LOG_MISS * compute_logarithm(CALIBRATED_MISS_SHARE / miss_share.max(1e-9));
         let effort = effort.saturating_add(extra_levels.round() as u8);
-        let level = f32::from(effort) - f32::from(DEFAULT_EFFORT);
+        let excluded_id_count = request.filter.as_ref().map_or(0, count_excluded_ids);
+        let is_later_page = excluded_id_count >= request.top_k.clamp(1, get_step_width(0));
+        let page_levels = if is_later_page { LATER_PAGE_LEVELS } else { 0 };
+        let level = f32::from(effort) + f32::from(page_levels) - f32::from(DEFAULT_EFFORT);
         let tolerance = compute_exponential(-level / LEVELS_PER_LOG_MISS);
         let parameters = Self {
             is_exhaustive: false,
@@ -187,5 +195,14 @@ impl SearchParameters {
             max_copy_radius: 0.0,
             ..self
         }
+    }
+}
+
+/// Returns the number of ids that `filter` excludes by listing them.
+fn count_excluded_ids(filter: &Filter) -> usize {
+    match filter {
+        Filter::And(children) => children.iter().map(count_excluded_ids).sum(),
+        Filter::Not(child) if let Filter::IdIn(ids) = &**child => ids.get_ids().len(),
+        _ => 0,
     }
 }

@@ -98,3 +98,26 @@ fn a_filter_that_most_near_rows_match_adds_no_stage() {
         }
     }
 }
+
+/// The rows that earlier pages have missed accumulate, so a page after them must search more widely than they did.
+#[test]
+fn later_pages_keep_the_recall_of_the_first() {
+    // At this effort the first page misses a few percent, as those of short queries do on a large index.
+    const EFFORT: u8 = 3;
+    let queries = GENERATOR.generate_queries(3_000..3_060);
+    let mut recalls = [0.0; 5];
+    for query in queries.chunks(super::DIMENSION) {
+        let (mut request, mut seen_ids) = (create_request(query, 10), Vec::new());
+        for recall in &mut recalls {
+            let hits = SHARED.index.search(request.clone(), EFFORT).unwrap().hits;
+            let distances = hits.iter().map(|hit| hit.distance.into());
+            *recall += pagevec_dataset::compute_recall(&SHARED.search_exactly(&request), distances) / 60.0;
+            seen_ids.extend(hits.into_iter().map(|hit| hit.id));
+            request.filter = Some(!Filter::id_in(seen_ids.clone()));
+        }
+    }
+    assert!(
+        recalls.iter().all(|&recall| recall >= recalls[0] - 0.01),
+        "the pages have the recalls {recalls:.3?}"
+    );
+}

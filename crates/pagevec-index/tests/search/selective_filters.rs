@@ -53,7 +53,7 @@ fn selectivity_alone_triggers_no_extra_effort() {
     }
 }
 
-/// These filters leave a match in over a quarter of the blocks.
+/// These filters leave a match in over a quarter of the blocks, and the segments differ in their norms.
 #[test]
 fn recall_holds_for_a_wider_filter_on_large_norms() {
     const ROW_COUNT: usize = 60_000;
@@ -73,9 +73,9 @@ fn recall_holds_for_a_wider_filter_on_large_norms() {
     let vectors = Vec::from_iter(topics.iter().cycle().zip(log_norms).flat_map(draw_row));
     let (rows, queries) = vectors.split_at(ROW_COUNT * DIMENSION);
     let mut model = Model { layout: Default::default(), ..Model::new(Metric::EuclideanSquared, DIMENSION) };
-    model.layout.copy_count = 0;
+    (model.layout.segment_row_count, model.layout.copy_count) = (16_384, 0);
     model.add_run(0, rows);
-    for match_count in [4_800, 9_000] {
+    for match_count in [4_800, 6_000] {
         let filter = Some(Filter::compare("id", Operator::Lt, pagevec_index::RowId::from(match_count)));
         let (recall, _) = model.measure_queries(queries, &SearchRequest { filter, ..Default::default() });
         assert!(recall >= 0.95, "recall {recall} with match_count {match_count}");
