@@ -142,3 +142,6 @@ indexes, on which rare names were measured, give the same answers, and so do mos
 In that form, recall was unchanged in 21 cases on 864 generated segments and on 780 real ones, with and without filters. But those segments are so small that a boosted query
 probably visits most of them at either level, and short queries scanned only 11% and 1% fewer codes. **The gain on billions of rows is not measured.** For 1,800 segments of 560 groups,
 the sampling leaves 37% of the centroids (calculated).
+
+Later, 300 short queries on 400,000 all-MiniLM-L6-v2 rows in 800 runs had a recall of 0.9957 with and without the halving, and scanned 12% fewer codes with it. They visited almost
+every segment either way, so the loss on a large index is still unmeasured.

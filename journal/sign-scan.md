@@ -70,3 +70,21 @@ Without HTTP and the store client, in `search_study` on eight threads, short que
 
 The scan is linear: CPU seconds for a billion rows (extrapolated). So by default it ends at 10 million rows in the segments that may match, and a `recall_target` of 0.99 removes that limit.
 Neither recall nor cost is measured above 502,000 rows. At 10 million rows, one scan extrapolates to 25 ms, for about a fifth of the short queries.
+
+## Removing the limit
+
+`search_study` on 400,000 all-MiniLM-L6-v2 embeddings of Debian documentation in 16 runs, without extra effort. Each of 100 invented names was inserted into ten chunks.
+The last three columns are the fraction of all rows whose signs a query compares.
+
+| Variant | Recall of names | Names | Short queries | Ordinary queries |
+|---|---|---|---|---|
+| The full scan | 0.932 | 51% | 23% | 7.9% |
+| The entry segment alone, as above the limit | 0.822 | 1.6% | 0.7% | 0.3% |
+| The full scan only below an alignment of 0.25 | 0.819 | 5.6% | 7.2% | 0.5% |
+| No scan | 0.797 | 0 | 0 | 0 |
+
+A compared row cost 1.7 to 2.5 ns. For 4 billion rows that is 7 to 10 CPU seconds per scan. At 2,000 ordinary queries per second, 7.9% would take over 1,000 cores, and one scan alone
+20 to 30 ms of 40 nodes with 8 cores each (calculated). Admission by cost would then refuse those queries, which is worse than their recall today. It was not run.
+
+The stricter trigger was the cheaper way that I tried. It fails, because names and short queries have about the same alignments: it keeps more of the scans of short queries than
+of names. So the limit stays. With this model, the full scan also misses 0.95 without extra effort.

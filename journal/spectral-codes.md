@@ -120,3 +120,15 @@ minutes, and the run was stopped before nodes were added.
 
 - A basis is trained again after growth by 32 times, not when the topics drift. The last row of the first table is the price.
 - Only one real model was measured.
+
+## Drift
+
+A basis is trained again only after growth by 32 times. `search_study` measured the extreme on 400,000 all-MiniLM-L6-v2 rows of ten sources: a basis from 12,500 rows of one
+source, against one from all rows. The first had 300 queries, and the second 500.
+
+| Basis | Recall | Reads | Short queries: recall | Reads |
+|---|---|---|---|---|
+| One source | 0.980 | 5.2 | 0.971 | 7.1 |
+| All sources | 0.980 | 5.4 | 0.971 | 6.7 |
+
+With the drifted basis, ordinary queries compare the signs of 58,000 rows instead of 19,000, but it costs no recall there. Retraining on the measured quantization error was therefore not built.
