@@ -186,35 +186,23 @@ fn measure_case(
         let cpu_ns = clock::read_cpu_ns() - start_ns;
         Ok((compute_recall(&neighbors, output.hits.iter().map(|hit| hit.distance.into())), output, cpu_ns))
     };
-    let neighbors = exact.into_neighbors();
-    if std::env::var("CASES").is_ok_and(|cases| !cases.split(';').any(|case| case == name)) {
-        return Ok(());
-    }
-    for variant in std::env::var("VARIANTS").unwrap_or_default().split(';') {
-        let settings = Vec::from_iter(variant.split(' ').filter_map(|setting| setting.split_once('=')));
-        #[allow(unsafe_code)]
-        settings.iter().for_each(|(name, value)| unsafe { std::env::set_var(name, value) });
-        let name = format!("{name} {variant}");
-        let samples: Vec<(f64, SearchOutput, u64)> = queries
-            .par_chunks(dataset.dimension)
-            .zip(neighbors.clone())
-            .map(run_query)
-            .collect::<Result<_>>()?;
-        let compute_mean = |get_value: fn(&(f64, SearchOutput, u64)) -> f64| {
-            samples.iter().map(get_value).sum::<f64>() / samples.len() as f64
-        };
-        println!(
-            "| {name} | {:.3} | {:.1} | {:.0} | {:.1} | {:.2} | {:.2} |",
-            compute_mean(|sample| sample.0),
-            compute_mean(|sample| sample.1.read_count.into()),
-            compute_mean(|sample| sample.1.scanned_code_count as f64),
-            compute_mean(|sample| sample.1.segment_task_count.into()),
-            compute_mean(|sample| sample.1.scan_stages.into()),
-            compute_mean(|sample| sample.2 as f64 / 1e6),
-        );
-        #[allow(unsafe_code)]
-        settings.iter().for_each(|(name, _)| unsafe { std::env::remove_var(name) });
-    }
+    let samples: Vec<(f64, SearchOutput, u64)> = queries
+        .par_chunks(dataset.dimension)
+        .zip(exact.into_neighbors())
+        .map(run_query)
+        .collect::<Result<_>>()?;
+    let compute_mean = |get_value: fn(&(f64, SearchOutput, u64)) -> f64| {
+        samples.iter().map(get_value).sum::<f64>() / samples.len() as f64
+    };
+    println!(
+        "| {name} | {:.3} | {:.1} | {:.0} | {:.1} | {:.2} | {:.2} |",
+        compute_mean(|sample| sample.0),
+        compute_mean(|sample| sample.1.read_count.into()),
+        compute_mean(|sample| sample.1.scanned_code_count as f64),
+        compute_mean(|sample| sample.1.segment_task_count.into()),
+        compute_mean(|sample| sample.1.scan_stages.into()),
+        compute_mean(|sample| sample.2 as f64 / 1e6),
+    );
     Ok(())
 }
 

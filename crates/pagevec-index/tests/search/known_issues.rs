@@ -67,5 +67,6 @@ fn an_exhaustive_search_is_exact_for_a_query_along_the_error_of_a_code() {
 #[should_panic(expected = "name queries have a recall")]
 fn name_queries_reach_their_recall_above_the_row_limit_of_the_sign_scan() {
     let recall = CORPUS.measure_queries(&CORPUS.name_queries, &Default::default(), scale_row_limit).recall;
+    assert!(recall >= 0.9, "the recall of names has fallen to {recall}");
     assert!(recall >= 0.95, "name queries have a recall of {recall}");
 }
