@@ -149,7 +149,8 @@ class Scenario:
             results = pool.map(self.repeat_step, range(len(steps)), steps)
             try:
                 injector.inject_faults(duration_seconds, min_round_count)
-                self.wait_for_coverage()
+                if min_round_count > 0:
+                    self.wait_for_coverage()
             finally:
                 self.stop.set()
             list(results)
