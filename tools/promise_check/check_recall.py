@@ -51,7 +51,7 @@ def check_recall(events: list[Event], recalls: list[tuple[Event, float]], report
             publication_means.append(mean)
         else:
             report.figures[f"recall@10: {namespace}, {name}"] = f"{mean} over {len(sample)} requests"
-        if mean + margin < MIN_RECALL and name != "filtered search":
+        if mean + margin < MIN_RECALL:
             report.add_violation("recall", f"{namespace}, {name}: {mean} over {len(sample)} requests")
     if publication_means:
         figure = f"{min(publication_means)} of {len(publication_means)}"

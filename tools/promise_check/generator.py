@@ -18,7 +18,12 @@ TAGS = [f"t{index}" for index in range(8)]
 SCHEMA: Json = {"serial": "int", "owner": "int", "matter": "string", "score": "int", "tags": "[]string"}
 SCHEMA["note"] = {"type": "string", "full_text_search": True, "glob": True, "regex": True}
 WORDS = ["lien", "Lien", "lease", "Müller", "договор", "Договор", "σύμβαση"]
-CENTROIDS = np.random.default_rng(0).standard_normal((40, DIMENSION))
+# Searches have a sign scan from this dimension on.
+SIGN_SCAN_DIMENSION = 128
+CENTROIDS = {
+    dimension: np.random.default_rng(0).standard_normal((40, dimension))
+    for dimension in (DIMENSION, SIGN_SCAN_DIMENSION)
+}
 
 
 def get_owned_ids(owner: int) -> range:
@@ -26,9 +31,9 @@ def get_owned_ids(owner: int) -> range:
     return range(first_id, first_id + IDS_PER_OWNER)
 
 
-def generate_vector(source: random.Random) -> str:
-    noise = np.random.default_rng(source.getrandbits(64)).standard_normal(DIMENSION)
-    return encode_vector(CENTROIDS[source.randrange(len(CENTROIDS))] + noise)
+def generate_vector(source: random.Random, dimension: int = DIMENSION) -> str:
+    noise = np.random.default_rng(source.getrandbits(64)).standard_normal(dimension)
+    return encode_vector(CENTROIDS[dimension][source.randrange(len(CENTROIDS[dimension]))] + noise)
 
 
 def generate_text(source: random.Random, max_word_count: int) -> str:
@@ -52,13 +57,16 @@ def generate_text_filter(source: random.Random) -> list:
     return source.choice(filters)
 
 
-def generate_search(source: random.Random) -> Json:
-    return {"rank_by": ["vector", "ANN", generate_vector(source)], "top_k": 10}
-
-
 class Generator:
-    def __init__(self, metric: str, has_text_ids: bool, declares_partition_key: bool = False) -> None:
+    def __init__(
+        self,
+        metric: str,
+        has_text_ids: bool,
+        declares_partition_key: bool = False,
+        dimension: int = DIMENSION,
+    ) -> None:
         self.metric = metric
+        self.dimension = dimension
         self.has_text_ids = has_text_ids
         self.declares_partition_key = declares_partition_key
         self.serials = itertools.count()
@@ -73,7 +81,10 @@ class Generator:
         return format_text_id(number) if self.has_text_ids else number
 
     def generate_vector(self, source: random.Random) -> str:
-        return generate_vector(source)
+        return generate_vector(source, self.dimension)
+
+    def generate_search(self, source: random.Random) -> Json:
+        return {"rank_by": ["vector", "ANN", generate_vector(source, self.dimension)], "top_k": 10}
 
     def generate_row(self, source: random.Random, number: int) -> Json:
         """The row's `serial` and vector are unique, so a response identifies the write of each row."""
@@ -132,7 +143,13 @@ class Generator:
             "limit": source.choice([1, 2]),
         }
         order = [[name, source.choice(["asc", "desc"])] for name in [*names, "id"]]
-        search = {"rank_by": ["vector", source.choice(["ANN", "ANN", "kNN"]), generate_vector(source)]}
+        search = {
+            "rank_by": [
+                "vector",
+                source.choice(["ANN", "ANN", "kNN"]),
+                generate_vector(source, self.dimension),
+            ]
+        }
         max_distance = 0.25 if self.metric == "cosine_distance" else 32
         group_by = source.choice([names, [names[0], {"tag": ["ForEachUnique", "tags"]}]])
         variants: list[Json] = [
@@ -149,7 +166,11 @@ class Generator:
         """Returns a multi-query with `rerank_by`. Its queries are exact, so the model has their lists."""
 
         def generate_list_query() -> Json:
-            rankings = [generate_ranking(source), ["vector", "kNN", generate_vector(source)], ["id", "desc"]]
+            rankings = [
+                generate_ranking(source),
+                ["vector", "kNN", generate_vector(source, self.dimension)],
+                ["id", "desc"],
+            ]
             query: Json = {"rank_by": source.choices(rankings, [3, 2, 1])[0], "top_k": source.choice([5, 40])}
             query |= {
                 "offset": source.choice([0, 0, 3]),
@@ -177,11 +198,11 @@ class Generator:
 
     def generate_query(self, source: random.Random) -> Json:
         if source.random() < 0.45:
-            return generate_search(source)
+            return self.generate_search(source)
         query: Json = {"filters": self.generate_filter(source)} if source.random() < 0.8 else {}
         if source.random() < 0.2:
             return query | {"aggregate_by": {"count": ["Count"]}}
-        vector = generate_vector(source)
+        vector = generate_vector(source, self.dimension)
         query |= {"top_k": source.choice([1, 10, 10, 40]), "offset": source.choice([0, 0, 0, 5])}
         query |= source.choice([{}, {"include_attributes": True, "vector_encoding": "base64"}])
         return query | source.choice(

@@ -14,7 +14,7 @@ from .client import Client, wait_until
 from .cluster import INDEXERS, MIRROR, Cluster
 from .coverage import list_missing_operations
 from .faults import FaultInjector
-from .generator import FIRST_MARKER_ID, IMPORTER, MATTERS, WRITER_COUNT, Generator, generate_search
+from .generator import FIRST_MARKER_ID, IMPORTER, MATTERS, SIGN_SCAN_DIMENSION, WRITER_COUNT, Generator
 from .history import Event
 from .holds import HoldWorkload
 from .mirror_faults import MirrorFaultInjector
@@ -42,7 +42,10 @@ class Scenario:
         self.stop = threading.Event()
         self.step_interval_seconds = 0
         self.workloads = [
-            self.create_workload("cosine_distance", Generator("cosine_distance", has_text_ids=False)),
+            self.create_workload(
+                "cosine_distance",
+                Generator("cosine_distance", has_text_ids=False, dimension=SIGN_SCAN_DIMENSION),
+            ),
             self.create_workload("euclidean_squared", Generator("euclidean_squared", has_text_ids=True)),
         ]
         self.lifecycle = self.create_workload("lifecycle", Generator("cosine_distance", has_text_ids=False))
@@ -218,7 +221,9 @@ class Scenario:
             body["delete_by_filter"] = ["And", [["owner", "Lte", IMPORTER], ["matter", "In", MATTERS[3:]]]]
             workload.client.call_until_success("write", "POST", "v2", body)
             for _ in range(MASS_DELETION_SEARCH_COUNT):
-                workload.client.call_until_success("query", "POST", "v2/query", generate_search(source))
+                workload.client.call_until_success(
+                    "query", "POST", "v2/query", workload.generator.generate_search(source)
+                )
         self.cluster.start_processes(INDEXERS)
 
     def wait_for_mirror_hit(self, source: random.Random) -> None:
@@ -226,7 +231,9 @@ class Scenario:
 
         def search_and_count_hits() -> float:
             for workload in self.workloads:
-                workload.client.call_until_success("query", "POST", "v2/query", generate_search(source))
+                workload.client.call_until_success(
+                    "query", "POST", "v2/query", workload.generator.generate_search(source)
+                )
             metric = 'pagevec_mirror_reads_total{result="hit"}'
             return sum(self.cluster.read_counter(name, metric) for name in self.cluster.query_nodes)
 
