@@ -21,7 +21,12 @@ Only the last was built.
 
 - **The smallest hashes are a MinHash sketch.** Two files whose rows have the Jaccard similarity J share none of k with a probability of at most about (1 - J)^k: 3% at 0.1 and 72% at 0.01 for k = 32 (calculated).
 - **A sample is an ordinary receipt whose first 32 bits are zero.** Archives, backups and restores need no new field.
-- **An overlap needs no confirmation if nothing has followed the earlier import.** It then undoes no write, and a user can correct a file several times. So samples do not count in the rule against omitted files.
+- **An overlap needs no confirmation if it replaces the only file of the last import, and nothing has followed.** A user can so correct a file once.
+
+## Wrong guesses
+
+The first rule accepted any overlap with the last import, because it undoes no write. But imports set tags too, and a tester [lost them in two ways](bugs/overlapping-import-undoes-imported-tags.md).
+An overlap now follows the rules of an equal file. Samples of the attributes would tell a source that only grows from a corrected one, but they miss a correction of a few rows, and would confirm guesses of purged attributes. They were not built.
 
 ## Costs
 

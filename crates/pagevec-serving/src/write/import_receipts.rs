@@ -75,14 +75,15 @@ impl StoredReceipts {
         self.lost_ids.iter().copied().max()
     }
 
-    /// Returns whether `content` has each file of the import that was committed at `version`, unless that was discarded.
-    fn is_whole_repetition(&self, content: &ImportContent, version: u64) -> bool {
+    /// Returns the digests of the files that were committed at `version`, and their sum, unless that import was discarded.
+    fn list_file_digests(&self, version: u64) -> BTreeSet<ContentDigest> {
         let receipts = self.settled.iter().chain(&self.pending);
         receipts
             .filter(|(digest, receipt)| {
                 receipt.version == version && !receipt.was_discarded && !digest.is_sample()
             })
-            .all(|(digest, _)| content.digests.as_ref().is_some_and(|digests| digests.contains(digest)))
+            .map(|(digest, _)| *digest)
+            .collect()
     }
 
     /// Returns the versions of the receipts that match a digest of `content` for which `is_compared` holds.
@@ -176,10 +177,13 @@ impl ReceiptUpdate {
         let lost_archive_id = stored.get_lost_archive_id();
         let wildcard_version = base.import_receipts.wildcard_version.max(lost_archive_id.map(get_epoch));
         let latest_version = matching_versions.last().copied().max(wildcard_version);
-        // A later file of that import can have overwritten the rows of a repeated one.
+        // A later file of that import can have overwritten the rows of a repeated or overlapping one.
         let omits_files = (base.import_receipts.repeatable_import).is_some_and(|import| {
-            repeated_versions.contains(&import.version)
-                && !stored.is_whole_repetition(content, import.version)
+            let file_digests = stored.list_file_digests(import.version);
+            // A file that overlaps the only file of that import is a new version of it.
+            let versions = if file_digests.len() > 1 { &matching_versions } else { &repeated_versions };
+            versions.contains(&import.version)
+                && !file_digests.is_subset(content.digests.as_ref().unwrap_or(&BTreeSet::new()))
         });
         // The cancellation of a confirmed import leaves the writes before it in effect.
         let is_confirmation_pending = (base.import_receipts.archives.iter()).any(|archive| {
@@ -221,7 +225,8 @@ impl ReceiptUpdate {
         }
 
         let version = base.version + 1;
-        let repeated_version = required_version.or(repeated_versions.last().copied());
+        // The new receipts replace the matching ones, so only the fingerprint protects the attributes of this import.
+        let repeated_version = required_version.or(matching_versions.last().copied());
         let repeatable_import = match repeated_version {
             Some(_) if content.fingerprint.is_none() => None,
             _ => Some(RepeatableImport {

@@ -233,9 +233,11 @@ async fn a_file_that_overlaps_an_earlier_import_needs_a_confirmation_only_after_
         setup.write_file(name, &format_rows(ids));
     }
     setup.write_file("corrected.csv", &format_rows(1..501).replace("[7]", "[8]"));
-    for name in ["a.csv", "longer.csv", "corrected.csv"] {
+    for name in ["a.csv", "longer.csv", "longer.csv"] {
         setup.import_files(&[name]).await;
     }
+    let confirmation = setup.expect_refusal(&["corrected.csv"]).await;
+    setup.import_files(&["corrected.csv", &confirmation]).await;
     setup.delete_row(300).await;
     setup.write_file("longer.csv", &format_rows(1..502));
     setup.expect_refusal(&["longer.csv"]).await;
@@ -246,6 +248,36 @@ async fn a_file_that_overlaps_an_earlier_import_needs_a_confirmation_only_after_
     // The confirmation covers only the rows of that file.
     setup.expect_refusal(&["longer.csv"]).await;
     assert_eq!(count_rows(&setup.node.api).await, 1249);
+}
+
+/// Returns the rows of [`format_rows`] with an attribute.
+fn format_tagged_rows(ids: std::ops::Range<u64>) -> String {
+    format_rows(ids).replace("vector\n", "vector,privileged\n").replace("]\n", "],true\n")
+}
+
+#[tokio::test]
+async fn an_overlapping_file_does_not_undo_a_later_file_of_the_same_import() {
+    for corrected_ids in [1..20, 1..300] {
+        let setup = Setup::start_node().await;
+        setup.write_file("a.csv", &format_rows(1..300));
+        setup.write_file("correction.csv", &format_tagged_rows(corrected_ids));
+        setup.import_files(&["a.csv", "correction.csv"]).await;
+        setup.write_file("a.csv", &format_rows(1..301));
+        setup.expect_refusal(&["a.csv", "c.csv"]).await;
+        let confirmation = setup.expect_refusal(&["a.csv"]).await;
+        setup.import_files(&["a.csv", &confirmation]).await;
+    }
+}
+
+#[tokio::test]
+async fn an_overlapping_file_does_not_undo_a_later_overlapping_import() {
+    let setup = Setup::start_node().await;
+    setup.write_file("a.csv", &format_rows(1..300));
+    setup.write_file("tagged.csv", &format_tagged_rows(1..302));
+    setup.import_files(&["a.csv"]).await;
+    setup.import_files(&["tagged.csv"]).await;
+    setup.write_file("a.csv", &format_rows(1..301));
+    setup.expect_refusal(&["a.csv"]).await;
 }
 
 #[tokio::test]
