@@ -6,7 +6,7 @@
 
 **Cause.** Only a header showed that a file has the column. JSON has none, and a nested column has another name.
 
-**Fix.** The columns of each chunk count, under their attribute names. A column that appears only after rows have got the directory's value is an error.
+**Fix.** The columns of a header count under their attribute names. JSON rows and maps report their nulls. The first fix also [kept the value from rows without the field](json-row-loses-directory-value.md).
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The quote was `þ` only if the header started with it.
 
-**Fix.** With U+0014 it is `þ` unless the header starts with `"`. Below an unquoted header, a cell that a writer with the quote `"` would have enclosed needs `--quote`, and so does an enclosed id.
+**Fix.** With U+0014 it is `þ` unless the header starts with `"`. Below an unquoted header, a cell in double quotes needs `--quote`. The first fix [exempted some](load-file-keeps-double-quotes.md).
 
 **Cost.** Such files need `--quote`.
 

@@ -23,6 +23,8 @@ pub struct Chunk {
     pub locations: RowLocations,
     /// The columns of these rows, including the excluded ones.
     pub column_names: ColumnNames,
+    /// The row index and the attribute name of each null in a JSON field or a map entry. Other rows can omit that name.
+    pub null_fields: Vec<(usize, String)>,
     /// The types that the file declares.
     pub schema: SchemaUpdate,
     /// The share of the file's size that the chunk accounts for, for the progress bar.

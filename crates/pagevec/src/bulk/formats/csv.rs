@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder};
 use pagevec_index::{Attributes, ID_FIELD, RowId, Value};
 
-use super::line_ending::{END_RECORD, LastCell, TerminatedText};
+use super::line_ending::{END_RECORD, LastCell, RecordedText, TerminatedText};
 use super::quote_scanner::{Dialect, QuoteScanner, strip_quote_marker};
 use super::separators::Separators;
 use super::spark::is_spark_file;
@@ -35,15 +35,14 @@ pub fn open_csv(
     chunk_bytes: usize,
 ) -> anyhow::Result<(FileHeader, ChunkTasks)> {
     let TextFile { reader, prefix, counter, is_compressed } = TextFile::open(file)?;
-    let ends_with_line_feed = prefix.iter().find(|byte| b"\r\n".contains(byte)) != Some(&b'\r');
     let dialect = Dialect { detects_escapes: is_spark_file(&file.name), ..choose_dialect(&prefix, options)? };
     let separators = dialect.separators;
-    let text = TerminatedText::new(separators.substitute_bytes(reader), ends_with_line_feed);
-    let reader = create_builder(dialect).from_reader(QuoteScanner::new(text, dialect).take(0));
+    let text = TerminatedText::new(separators.substitute_bytes(reader));
+    let reader =
+        create_builder(dialect).from_reader(RecordedText::new(QuoteScanner::new(text, dialect).take(0)));
     let mut reader = RecordReader {
         reader,
         separators,
-        ends_with_line_feed,
         last_cell: (!is_compressed).then(LastCell::default),
         is_done: false,
     };
@@ -131,10 +130,8 @@ fn choose_dialect(prefix: &[u8], options: &ReadOptions) -> anyhow::Result<Dialec
 }
 
 struct RecordReader {
-    reader: csv::Reader<Take<QuoteScanner<TerminatedText>>>,
+    reader: csv::Reader<RecordedText<Take<QuoteScanner<TerminatedText>>>>,
     separators: Separators,
-    /// With CRLF, the parser ends a record before the line feed.
-    ends_with_line_feed: bool,
     /// `None` if the file has a checksum.
     last_cell: Option<LastCell>,
     is_done: bool,
@@ -147,19 +144,22 @@ impl RecordReader {
             return Ok(None);
         }
         let mut record = ByteRecord::new();
-        self.reader.get_mut().set_limit(MAX_ROW_TEXT_BYTES as u64);
+        self.reader.get_mut().text.set_limit(MAX_ROW_TEXT_BYTES as u64);
         self.reader.read_byte_record(&mut record).context("the file is truncated or unreadable")?;
-        if let Some(line_number) = self.reader.get_ref().get_ref().escape_line_number {
+        let scanner = self.reader.get_ref().text.get_ref();
+        if let Some(line_number) = scanner.escape_line_number {
             bail!("line {line_number}: {ESCAPE_ERROR}");
         }
-        if let Some(line_number) = self.reader.get_ref().get_ref().invalid_line_number {
+        if let Some(line_number) = scanner.invalid_line_number {
             bail!(
                 "line {line_number}: text follows a closing quote; write a quote within a cell twice, or, {QUOTING_HINT}"
             );
         }
-        let is_complete = self.reader.get_ref().limit() > 0 && !record.as_slice().ends_with(END_RECORD);
+        let is_complete = self.reader.get_ref().text.limit() > 0 && !record.as_slice().ends_with(END_RECORD);
+        // With CRLF, the parser ends a record before the line feed. A file can mix both line endings.
+        let ends_with_line_feed = self.reader.get_ref().follows_line_feed(self.reader.position().byte());
         // The record's own position precedes the blank lines before it.
-        let line_feed_count = count_line_feeds(&record) + u64::from(is_complete && self.ends_with_line_feed);
+        let line_feed_count = count_line_feeds(&record) + u64::from(is_complete && ends_with_line_feed);
         let line_number = self.reader.position().line() - line_feed_count;
         ensure!(
             is_complete,
@@ -169,7 +169,7 @@ impl RecordReader {
         self.is_done = record.iter().eq([&END_RECORD[1..]]);
         match &mut self.last_cell {
             Some(cell) if !self.is_done => cell.record_cell(line_number, &record, self.separators),
-            Some(cell) if self.reader.get_ref().get_ref().reader.lacks_line_break() => cell.check_closed()?,
+            Some(cell) if scanner.reader.lacks_line_break() => cell.check_closed()?,
             _ => {}
         }
         Ok((!self.is_done).then(|| (line_number, self.separators.restore_cells(record))))
@@ -222,6 +222,9 @@ impl CsvLayout {
         let is_quote_assumed = options.quote.is_none()
             && separators.quote == Some(CONCORDANCE_QUOTE)
             && header.iter().all(|name| strip_quote_marker(name).is_none());
+        if is_quote_assumed {
+            header.iter().try_for_each(check_not_enclosed)?;
+        }
         Ok(Self { delimiter: separators.delimiter, cell_spaces, is_quote_assumed, column_names, columns })
     }
 
@@ -285,13 +288,8 @@ impl CsvLayout {
         cell: &'a [u8],
     ) -> anyhow::Result<Option<&'a str>> {
         let mut text = decode_cell(cell)?;
-        // A writer that leaves the header unquoted encloses only an empty text, and one that needs it.
-        if let (true, [b'"', content @ .., b'"']) = (self.is_quote_assumed, cell) {
-            ensure!(
-                name != ID_FIELD && !content.is_empty() && !content.contains(&b'"'),
-                "the double quotes of {} can be text or quoting; pass --quote þ if they are text, or --quote '\"'",
-                get_excerpt(text)
-            );
+        if self.is_quote_assumed {
+            check_not_enclosed(cell)?;
         }
         if text != text.trim() && strip_quote_marker(cell).is_none() {
             match self.cell_spaces {
@@ -316,6 +314,17 @@ impl CsvLayout {
                 .filter(|text| text.len() > dimension)
                 .any(is_vector)
     }
+}
+
+/// Fails if double quotes enclose `cell`. Its content does not show whether they are text, because writers differ in the
+/// cells that they quote.
+fn check_not_enclosed(cell: &[u8]) -> anyhow::Result<()> {
+    ensure!(
+        !matches!(cell, [b'"', .., b'"']),
+        "the double quotes of {} can be text or quoting; pass --quote þ if they are text, or --quote '\"'",
+        get_excerpt(decode_cell(cell)?)
+    );
+    Ok(())
 }
 
 fn get_content(cell: &[u8]) -> &[u8] {

@@ -36,6 +36,7 @@ pub fn append_row(chunk: &mut Chunk, text: &[u8], options: &ReadOptions) -> anyh
     }
     ensure!(chunk.has_ids == row.id.is_some(), "either every row or no row must have an id");
     chunk.column_names.extend(row.column_names);
+    chunk.null_fields.extend(row.null_names.into_iter().map(|name| (chunk.rows.len(), name)));
     Ok(chunk.rows.try_push(row.id.unwrap_or(RowId::Integer(0)), &row.vector, row.attributes)?)
 }
 
@@ -61,6 +62,8 @@ struct Row {
     vector: Vec<f32>,
     attributes: Attributes,
     column_names: ColumnNames,
+    /// The attributes whose field is `null`.
+    null_names: Vec<String>,
     /// The error of a field. The parser's own error type would keep only its text.
     error: Option<anyhow::Error>,
 }
@@ -116,7 +119,10 @@ impl FieldReader<'_> {
                 Ok(Some(value)) => {
                     add_attribute(&mut row.attributes, options.get_attribute_name(&path), value)
                 }
-                Ok(None) => Ok(()),
+                Ok(None) => {
+                    row.null_names.push(options.get_attribute_name(&path).to_owned());
+                    Ok(())
+                }
                 Err(error) => Err(error.context(format!("field {path:?} (see --exclude-column)"))),
             },
             ColumnRole::Vector | ColumnRole::Excluded => Ok(()),

@@ -11,7 +11,6 @@ use super::separators::Separators;
 /// A record that is appended to the text, and is not UTF-8. The parser ends an open quote silently at the end of its
 /// input, which would turn all later rows into one cell. Such a cell also takes in this record.
 pub const END_RECORD: &[u8] = b"\n\xff";
-const CRLF_END_RECORD: &[u8] = b"\r\n\xff";
 
 /// A text that is followed by [`END_RECORD`].
 pub struct TerminatedText {
@@ -23,10 +22,8 @@ pub struct TerminatedText {
 }
 
 impl TerminatedText {
-    pub fn new(text: Box<dyn BufRead + Send>, ends_with_line_feed: bool) -> Self {
-        // A last line without a line break must end like the others, so that its number is right.
-        let suffix = if ends_with_line_feed { END_RECORD } else { CRLF_END_RECORD };
-        Self { text, suffix, last_byte: None, has_ended: false }
+    pub fn new(text: Box<dyn BufRead + Send>) -> Self {
+        Self { text, suffix: END_RECORD, last_byte: None, has_ended: false }
     }
 
     /// Returns whether the text that has been read ends within a line.
@@ -52,6 +49,36 @@ impl Read for TerminatedText {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let byte_count = self.fill_buf()?.read(buffer)?;
         self.consume(byte_count);
+        Ok(byte_count)
+    }
+}
+
+/// A text that keeps the bytes of its latest read. The parser reads only when its buffer is empty, so they include the
+/// line ending of its latest record, which it does not report.
+pub struct RecordedText<R> {
+    pub text: R,
+    latest_bytes: Vec<u8>,
+    /// The offset of `latest_bytes` in the text.
+    start_offset: u64,
+}
+
+impl<R> RecordedText<R> {
+    pub fn new(text: R) -> Self {
+        Self { text, latest_bytes: Vec::new(), start_offset: 0 }
+    }
+
+    /// Returns whether the latest read has a line feed directly before `offset`.
+    pub fn follows_line_feed(&self, offset: u64) -> bool {
+        let index = offset.checked_sub(self.start_offset + 1);
+        index.and_then(|index| self.latest_bytes.get(index as usize)) == Some(&b'\n')
+    }
+}
+
+impl<R: Read> Read for RecordedText<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.text.read(buffer)?;
+        self.start_offset += self.latest_bytes.len() as u64;
+        buffer[..byte_count].clone_into(&mut self.latest_bytes);
         Ok(byte_count)
     }
 }

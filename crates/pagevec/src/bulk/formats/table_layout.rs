@@ -292,16 +292,15 @@ impl TableLayout {
                         Value::Text(key) => format!("{}.{key}", column.path),
                         key => format!("{}.{key}", column.path),
                     };
-                    if self.options.classify_column(&path) != ColumnRole::Excluded
-                        && let Some(value) = values.read_value(entries.column(1), index)?
-                    {
+                    if self.options.classify_column(&path) != ColumnRole::Excluded {
                         let name = self.options.get_attribute_name(&path);
-                        add_attribute(&mut row.attributes, name, value)?;
-                        chunk
-                            .schema
-                            .attributes
-                            .entry(name.to_owned())
-                            .or_insert(values.attribute_type.into());
+                        if let Some(value) = values.read_value(entries.column(1), index)? {
+                            add_attribute(&mut row.attributes, name, value)?;
+                            let types = &mut chunk.schema.attributes;
+                            types.entry(name.to_owned()).or_insert(values.attribute_type.into());
+                        } else {
+                            chunk.null_fields.push((chunk.rows.len(), name.to_owned()));
+                        }
                     }
                     chunk.column_names.insert(path);
                 }

@@ -52,11 +52,12 @@ fn has_decimal_commas(components: &str) -> bool {
     }
     let parts = Vec::from_iter(components.split(','));
     let is_fraction = |part: &str| part.starts_with(|character: char| character.is_ascii_digit());
-    // No writer of integers produces `0512` or `-0`.
-    let has_invalid_integer = parts.array_windows().any(|[integer, fraction]| {
-        matches!(fraction.as_bytes(), [b'0', b'0'..=b'9', ..])
-            || (integer.trim() == "-0" && is_fraction(fraction))
-    });
+    // No writer of integers produces `0512`.
+    let has_leading_zero =
+        parts.iter().skip(1).any(|part| matches!(part.as_bytes(), [b'0', b'0'..=b'9', ..]));
+    // `-0` is also a rounded float. Among many integers, some negative one precedes another.
+    let has_negative_fractions = parts.array_windows().any(|[integer, _]| integer.trim() == "-0")
+        && parts.array_windows().all(|[integer, next]| !integer.trim().starts_with('-') || is_fraction(next));
     let (pairs, remainder) = parts.as_chunks::<2>();
     let is_paired =
         pairs.len() > 1 && remainder.is_empty() && pairs.iter().all(|[_, fraction]| is_fraction(fraction));
@@ -66,5 +67,5 @@ fn has_decimal_commas(components: &str) -> bool {
         pairs.iter().all(|[integer, _]| integer.trim_start_matches('-').len() == 1)
             && pairs.iter().filter(|[_, fraction]| fraction.parse::<u8>().is_err()).count() > 1
     };
-    has_invalid_integer || (is_paired && (has_spaced_pairs() || has_long_fractions()))
+    has_leading_zero || has_negative_fractions || (is_paired && (has_spaced_pairs() || has_long_fractions()))
 }

@@ -106,7 +106,7 @@ impl PartBuilder {
         // An export is restored as it was, wherever it is kept.
         for (file, header) in files.iter().zip(headers).filter(|(_, header)| header.origin.identity.is_none())
         {
-            partitions.add_file(file, &header.column_names)?;
+            partitions.add_file(file, &header.column_names, &options)?;
         }
         let header_names = headers.iter().flat_map(|header| &header.column_names);
         let column_names = header_names.chain(&partitions.column_names).cloned().collect();

@@ -1,6 +1,6 @@
 //! Hive-style partition columns, whose values are stored only in directory names such as `matter=m7/`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -21,8 +21,6 @@ pub struct Partitions {
     /// The columns with a value that is not an integer in its usual form. `007` is a string.
     text_columns: ColumnNames,
     pub column_names: ColumnNames,
-    /// The path of the file that is being read, and the attributes that its directories have given to its rows.
-    applied_names: (String, ColumnNames),
 }
 
 /// Removes each directory of `path` that a later `..` leaves.
@@ -48,7 +46,19 @@ pub fn list_path_values(path: &str) -> Vec<(String, String)> {
 
 impl Partitions {
     /// A column in `stored_names` is read from the file, with its nulls, and not from its path.
-    pub fn add_file(&mut self, file: &InputFile, stored_names: &ColumnNames) -> anyhow::Result<()> {
+    pub fn add_file(
+        &mut self,
+        file: &InputFile,
+        stored_names: &ColumnNames,
+        options: &ReadOptions,
+    ) -> anyhow::Result<()> {
+        let is_stored = |name: &str| {
+            stored_names.contains(name)
+                || stored_names.iter().any(|column| {
+                    options.get_attribute_name(column) == name
+                        && options.classify_column(column) == ColumnRole::Attribute
+                })
+        };
         let path = &file.name;
         let decode_text = |text: &str| {
             let decoded = percent_decode_str(text).decode_utf8().map(String::from);
@@ -57,7 +67,7 @@ impl Partitions {
         for (name, text) in list_path_values(path) {
             let (name, text) = (decode_text(&name)?, decode_text(&text)?);
             self.column_names.insert(name.clone());
-            if text != NULL_PARTITION && !stored_names.contains(&name) {
+            if text != NULL_PARTITION && !is_stored(&name) {
                 if !text.parse().is_ok_and(|number: i64| number.to_string() == text) {
                     self.text_columns.insert(name.clone());
                 }
@@ -67,33 +77,17 @@ impl Partitions {
         Ok(())
     }
 
-    /// Adds the values of `path` to the rows, unless the file has the column. `known` has all types so far, and
-    /// `declared` those of `--schema`.
+    /// Adds the values of `path` to the rows that lack their field. `known` has all types so far, and `declared` those of
+    /// `--schema`.
     pub fn add_attributes(
-        &mut self,
+        &self,
         path: &str,
         chunk: &mut Chunk,
         options: &ReadOptions,
         known: &SchemaUpdate,
         declared: &SchemaUpdate,
     ) -> anyhow::Result<()> {
-        let Some(values) = self.values_by_path.get_mut(path) else { return Ok(()) };
-        if self.applied_names.0 != path {
-            self.applied_names = (path.to_owned(), ColumnNames::new());
-        }
-        // JSON and maps name their columns only in their rows.
-        let columns = chunk
-            .column_names
-            .iter()
-            .filter(|column| options.classify_column(column) == ColumnRole::Attribute);
-        for name in columns.map(|column| options.get_attribute_name(column)) {
-            anyhow::ensure!(
-                values.remove(name).is_none() || !self.applied_names.1.contains(name),
-                "only later rows have the column {name:?}, so it is ambiguous whether the earlier ones get the value of \
-                 the directory; give every row that field"
-            );
-        }
-        for (name, text) in &*values {
+        for (name, text) in self.values_by_path.get(path).into_iter().flatten() {
             let role = options.classify_column(name);
             anyhow::ensure!(
                 role != ColumnRole::Id || chunk.has_ids,
@@ -109,9 +103,12 @@ impl Partitions {
             let value = parse_scalar(text, scalar).filter(|_| is_number);
             // Validation converts the text, or reports that it does not have the column's type.
             let value = value.unwrap_or_else(|| text.as_str().into());
-            self.applied_names.1.insert(name.clone());
-            for attributes in chunk.rows.attributes.iter_mut().filter(|row| row.get(name).is_none()) {
-                attributes.insert(name, value.clone());
+            let null_fields = chunk.null_fields.iter().filter(|(_, field_name)| field_name == name);
+            let null_indexes = BTreeSet::from_iter(null_fields.map(|(index, _)| *index));
+            for (index, attributes) in chunk.rows.attributes.iter_mut().enumerate() {
+                if attributes.get(name).is_none() && !null_indexes.contains(&index) {
+                    attributes.insert(name, value.clone());
+                }
             }
         }
         Ok(())

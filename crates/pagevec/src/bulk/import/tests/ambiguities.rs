@@ -1,6 +1,10 @@
 //! Files that must give the table that their author meant, or an error that names the cause.
 
-use arrow_array::{Array, Date64Array, Float64Array, Time32SecondArray, TimestampSecondArray};
+use arrow_array::builder::{MapBuilder, StringBuilder};
+use arrow_array::{
+    Array, Date64Array, Float64Array, StructArray, Time32SecondArray, TimestampSecondArray, new_null_array,
+};
+use arrow_schema::{DataType, Field};
 
 use pagevec_index::Schema;
 
@@ -214,13 +218,74 @@ async fn a_vector_with_decimal_commas_is_refused() {
 async fn a_load_file_with_an_unquoted_header_keeps_its_text() {
     let create_files = |cell: &str| [create_file("a.dat", &format!("vector\u{14}a\r\n[1]\u{14}{cell}\r\n"))];
     for (cell, expected) in
-        [("\"Lee, Ann\"", "\"Lee, Ann\""), ("þHafþþórþ", "Hafþór"), ("\"a\" b", "\"a\" b")]
+        [("þ\"Lee, Ann\"þ", "\"Lee, Ann\""), ("þHafþþórþ", "Hafþór"), ("\"a\" b", "\"a\" b")]
     {
         assert_rows(&create_files(cell), "", json!([{"id": 0, "a": expected}])).await;
     }
-    let files = create_files(r#""say ""no""""#);
+    for (cell, content) in
+        [(r#""say ""no""""#, r#"say "no""#), ("\"Lee, Ann\"", "Lee, Ann"), ("\"Case #5\"", "Case #5")]
+    {
+        let files = create_files(cell);
+        assert_refused(&files, "", "can be text or quoting").await;
+        assert_rows(&files, "--quote=\"", json!([{"id": 0, "a": content}])).await;
+        assert_rows(&files, "--quote=þ", json!([{"id": 0, "a": cell}])).await;
+    }
+    let files = [create_file("a.dat", "vector\u{14}\"Case #\"\n[1]\u{14}x\n")];
     assert_refused(&files, "", "can be text or quoting").await;
-    assert_rows(&files, "--quote=\"", json!([{"id": 0, "a": r#"say "no""#}])).await;
+}
+
+#[tokio::test]
+async fn mixed_line_endings_neither_add_nor_hide_an_empty_line() {
+    for endings in 0..8 {
+        let [first, second, third] = [1, 2, 4].map(|bit| if endings & bit == 0 { "\n" } else { "\r\n" });
+        // The longer files exceed the buffer of the parser, and end their first row at each offset around its end.
+        for padding_length in [0].into_iter().chain(8176..8186) {
+            let head = format!("vector{first}[{}1]{second}", " ".repeat(padding_length));
+            let files = [create_file("a.csv", &format!("{head}[2]{third}[3]"))];
+            assert_rows(&files, "", json!([{"id": 0}, {"id": 1}, {"id": 2}])).await;
+            let files = [create_file("a.csv", &format!("{head}{first}[2]{third}"))];
+            assert_refused(&files, "", "line 3 of a.csv is empty").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_integer_vector_can_have_a_negative_zero() {
+    let create_files = |vector: &str| [create_file("a.csv", &format!("id;vector\n1;{vector}\n"))];
+    for vector in ["[-0,12,-5,-3]", "[7,-0,3,-128,-0,25]"] {
+        let rows = read_rows(&create_files(vector), &ReadOptions::default(), json!({}), 1).await.unwrap();
+        assert_eq!(rows.vectors, serde_json::from_str::<Vec<f32>>(vector).unwrap());
+    }
+    for vector in ["[-0,12,-5,3]", "[-0,12,1,-0,3]"] {
+        assert_refused(&create_files(vector), "", "may have decimal commas").await;
+    }
+}
+
+#[tokio::test]
+async fn a_directory_gives_its_value_to_each_row_that_omits_the_field() {
+    let fields = [r#""a":1"#, r#""matter":"m8""#, r#""matter":null"#, r#""a":2"#];
+    let files = [rename_file(&create_rows_file(&fields)[0], "matter=m7/a.jsonl")];
+    let expected = json!([
+        {"id": 0, "a": 1, "matter": "m7"}, {"id": 1, "matter": "m8"}, {"id": 2}, {"id": 3, "a": 2, "matter": "m7"},
+    ]);
+    assert_rows(&files, "", expected).await;
+
+    let mut maps = MapBuilder::new(None, StringBuilder::new(), StringBuilder::new());
+    for key in ["matter", "custodian"] {
+        maps.keys().append_value(key);
+        maps.values().append_null();
+        maps.append(true).unwrap();
+    }
+    let maps = maps.finish();
+    let field = Arc::new(Field::new("matter", DataType::Utf8, true));
+    let null_struct = StructArray::from(vec![(field, new_null_array(&DataType::Utf8, 1))]);
+    for (file, expected) in [
+        (create_parquet_file(maps.slice(0, 1)), json!([{"id": 0}])),
+        (create_parquet_file(maps.slice(1, 1)), json!([{"id": 0, "matter": "m7"}])),
+        (create_parquet_file(null_struct), json!([{"id": 0}])),
+    ] {
+        assert_rows(&[rename_file(&file, "matter=m7/a.parquet")], "--unnest-column=a", expected).await;
+    }
 }
 
 #[tokio::test]
