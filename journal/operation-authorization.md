@@ -11,7 +11,7 @@ and a [killed node](bugs/change-without-audit-record.md) left a change without a
 |---|---|
 | A call in each handler | A new handler without it compiles |
 | The innermost middleware | It precedes the body, so it knows neither the source of a copy nor the name of a snapshot |
-| **The end of `RequestBody::parse`, and that middleware for methods without a body** | Every handler passes it. Checks that depend on the body are part of the parser, so a denied copy never counts as started |
+| **The end of `RequestBody::parse`, and that middleware for methods without a body** | Every handler passes it. Checks that depend on the body are part of the parser, so a copy that lacks an action on either namespace never counts as started. The check of its options reads both heads, and follows that record |
 
 A reload that leaves the key's permissions sufficient fails no request. Only a changed filter does, because the handler already has its scope.
 

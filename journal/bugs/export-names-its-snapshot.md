@@ -6,7 +6,7 @@
 
 **Cause.** A resumed export reads that entry to recognize a snapshot that was released since.
 
-**Fix.** Every export records the SHA-256 of the export id and the name instead. A recipient can still confirm a name that it has guessed exactly. Omitting the entry would let a misspelled `--snapshot` resume another snapshot's export.
+**Fix.** A directory export records the SHA-256 of the export id and the name instead. A recipient can still confirm a name that it has guessed exactly. Omitting the entry would let a misspelled `--snapshot` resume another snapshot's export.
 
 **Cost.** None. The old entry is still read.
 

@@ -337,6 +337,11 @@ impl Node {
         find_import(head, job_id).ok().filter(|import| import.commit.is_none())
     }
 
+    /// Returns the schema of `head` after the publication of its committed imports.
+    pub fn compute_future_schema(head: &Head) -> Result<Option<Schema>> {
+        Ok(pagevec_serving::merge_pending_schemas(head)?.or_else(|| head.schema.clone()))
+    }
+
     /// Returns the progress of an import, or the error that ended it.
     pub async fn get_import(&self, scope: &Scope, job_id: u64) -> Result<ImportStatus> {
         self.indexer.import_service.get_import(scope.get_namespace(), job_id).await
@@ -367,6 +372,25 @@ impl Node {
         source: &Scope,
         identity: WriteIdentity,
     ) -> Result<CopyOutcome> {
+        self.create_copy(scope, source, identity).copy_rows().await
+    }
+
+    /// See [`NamespaceCopy::wait_for_earlier_outcome`].
+    pub async fn wait_for_earlier_copy(
+        &self,
+        scope: &Scope,
+        source: &Scope,
+        identity: WriteIdentity,
+    ) -> Result<Option<CopyOutcome>> {
+        self.create_copy(scope, source, identity).wait_for_earlier_outcome().await
+    }
+
+    fn create_copy<'a>(
+        &'a self,
+        scope: &'a Scope,
+        source: &'a Scope,
+        identity: WriteIdentity,
+    ) -> NamespaceCopy<'a> {
         let Indexer { import_service, export_service, .. } = &self.indexer;
         NamespaceCopy {
             import_service,
@@ -375,8 +399,6 @@ impl Node {
             source: source.get_namespace(),
             identity,
         }
-        .copy_rows()
-        .await
     }
 
     /// Returns the service with all steps of an export.

@@ -62,5 +62,5 @@ pub use versions::{Derivation, LoadedIndex, LoadedVersion, Prepare, Refresh, Ver
 pub use write::{
     BackupReceipts, BackupSnapshot, CommitClient, Committed, Control, CopyChange, ImportContent,
     ImportRequest, IndexChange, RestoreChange, StoredReceipts, WriteTargets, conform_import_part,
-    find_common_attributes,
+    find_common_attributes, merge_pending_schemas,
 };

@@ -25,6 +25,11 @@ impl Schema {
 
     /// Returns the hash of the partition key whose value is written as `text`.
     pub fn hash_partition_key_text(&self, text: &str) -> Result<u64, InvalidInput> {
+        Ok(hash_partition_key(Some(&self.parse_partition_key(text)?)))
+    }
+
+    /// Returns the value of the partition key that is written as `text`.
+    pub fn parse_partition_key(&self, text: &str) -> Result<Value, InvalidInput> {
         let name =
             self.get_partition_key().ok_or_else(|| InvalidInput::new("the schema has no partition key"))?;
         let scalar_type = self.attributes[name].attribute_type.scalar;
@@ -37,7 +42,7 @@ impl Schema {
         };
         let mut value = parsed_value.unwrap_or_else(|| text.into());
         value.conform_scalar(scalar_type)?;
-        Ok(hash_partition_key(Some(&value)))
+        Ok(value)
     }
 
     /// Fails unless there is at most one partition key, and that is a filterable scalar.

@@ -114,6 +114,14 @@ impl ImportService {
         }
     }
 
+    /// Returns whether an earlier attempt of the request `identity` has taken effect in the namespace `name`.
+    pub async fn has_earlier_result(&self, name: &str, identity: Option<WriteIdentity>) -> Result<bool> {
+        let Some(identity) = identity.filter(|identity| identity.may_be_repetition()) else {
+            return Ok(false);
+        };
+        Ok(self.catalog.commit_client.find_earlier_result(name, identity).await?.is_some())
+    }
+
     /// Makes `job_id` the result of the key in `identity`, if there is one. Returns the first result of that key.
     async fn record_resumed_import(
         &self,

@@ -89,6 +89,14 @@ impl NamespaceCopy<'_> {
         }
     }
 
+    /// Like [`Self::copy_rows`] if an earlier attempt has committed the copy. Otherwise returns `None`, without effect.
+    pub async fn wait_for_earlier_outcome(&self) -> Result<Option<CopyOutcome>> {
+        if !self.identity.may_be_repetition() {
+            return Ok(None);
+        }
+        self.wait_for_committed_attempt(self.identify_call().await?).await
+    }
+
     async fn confirm_head(&self, name: &str) -> Result<Arc<Head>> {
         let ImportService { catalog, namespaces, .. } = self.import_service;
         catalog.head_reader.confirm_head(&namespaces.open(name)?).await

@@ -39,7 +39,7 @@ pub use self::import_reconciler::ImportReconciler;
 pub use self::log_uploader::LogUploader;
 pub use self::operation::{Control, IndexChange};
 pub use self::pending_rows::find_common_attributes;
-pub use self::pending_schema::conform_import_part;
+pub use self::pending_schema::{conform_import_part, merge_pending_schemas};
 pub use self::protocol::Committed;
 pub use self::repetition::RepetitionResolver;
 pub use self::restore::{BackupSnapshot, RestoreChange};

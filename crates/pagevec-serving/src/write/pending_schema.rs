@@ -115,6 +115,12 @@ pub fn conform_write(head: &Head, request: &mut WriteRequest) -> Result<Schema> 
         .attributes
         .retain(|name, _| current.attributes.contains_key(name) || request.writes_attribute(name));
     let future = future.merge(&schema).map_err(|error| error.with_context("in a committed import"))?;
+    if !request.filterable_names.is_empty() {
+        // The publication would reverse an explicit `filterable: true`.
+        let mut declaration =
+            WriteRequest { filterable_names: request.filterable_names.clone(), ..Default::default() };
+        declaration.conform(Some(&future)).map_err(|error| error.with_context("in a committed import"))?;
+    }
     // The filter also applies to imported rows, which have no column for an unfilterable attribute.
     if let Some(filter) = &mut request.delete_filter {
         future.conform_filter(filter).map_err(|error| error.with_context("in a committed import"))?;

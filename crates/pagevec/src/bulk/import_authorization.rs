@@ -4,12 +4,28 @@
 use std::collections::BTreeMap;
 
 use pagevec_index::{AttributeSchema, Schema};
-use pagevec_node::{Node, Scope};
+use pagevec_node::{Node, Scope, WriteIdentity};
 
 use crate::http::{Action, ApiError, ApiState, Authorization};
 
-/// Fails if the key lacks `schema`, and `attributes` would change an option in the namespace.
+/// Like [`authorize_attributes`], unless the request `identity` only repeats the result of an earlier attempt.
 pub(super) async fn authorize_declaration(
+    state: &ApiState,
+    scope: &Scope,
+    authorization: &Authorization,
+    attributes: &BTreeMap<String, AttributeSchema>,
+    identity: Option<WriteIdentity>,
+) -> Result<(), ApiError> {
+    let Err(error) = authorize_attributes(state, scope, authorization, attributes).await else {
+        return Ok(());
+    };
+    let has_result =
+        state.node.get_import_service().has_earlier_result(scope.get_namespace(), identity).await?;
+    if has_result { Ok(()) } else { Err(error) }
+}
+
+/// Fails if the key lacks `schema`, and `attributes` would change an option in the namespace.
+async fn authorize_attributes(
     state: &ApiState,
     scope: &Scope,
     authorization: &Authorization,
@@ -20,10 +36,11 @@ pub(super) async fn authorize_declaration(
     };
     let head = state.node.get_retention_service().confirm_head(scope.get_namespace()).await?;
     // The imports of a restore bring the schemas of the backup's versions.
-    check_attributes(head.schema.as_ref().filter(|_| head.restore.is_none()), attributes, denial)
+    let schema = Node::compute_future_schema(&head)?.filter(|_| head.restore.is_none());
+    check_attributes(schema.as_ref(), attributes, denial)
 }
 
-/// Like [`authorize_declaration`], for all that the import has declared. The namespace can have got an attribute since.
+/// Like [`authorize_attributes`], for all that the import has declared. The namespace can have got an attribute since.
 pub(super) async fn authorize_commit(
     state: &ApiState,
     scope: &Scope,
@@ -34,13 +51,14 @@ pub(super) async fn authorize_commit(
         return Ok(());
     };
     let head = state.node.get_retention_service().confirm_head(scope.get_namespace()).await?;
-    let schema = head.schema.as_ref().filter(|_| head.restore.is_none());
+    let schema = Node::compute_future_schema(&head)?.filter(|_| head.restore.is_none());
+    let schema = schema.as_ref();
     let Some(import) = Node::find_uploading_import(&head, job_id) else { return Ok(()) };
     check_attributes(schema, &import.declaration.attributes, denial.clone())?;
     import.schema.as_ref().map_or(Ok(()), |imported| check_attributes(schema, &imported.attributes, denial))
 }
 
-/// Like [`authorize_declaration`], for the schema that a copy of `source` declares.
+/// Like [`authorize_attributes`], for the schema that a copy of `source` declares.
 pub async fn authorize_copy(
     state: &ApiState,
     scope: &Scope,
@@ -52,7 +70,7 @@ pub async fn authorize_copy(
     }
     let head = state.node.get_retention_service().confirm_head(source.get_namespace()).await?;
     let Some(schema) = &head.schema else { return Ok(()) };
-    authorize_declaration(state, scope, authorization, &schema.attributes).await
+    authorize_attributes(state, scope, authorization, &schema.attributes).await
 }
 
 fn check_attributes(
@@ -61,15 +79,24 @@ fn check_attributes(
     mut denial: ApiError,
 ) -> Result<(), ApiError> {
     let Some(schema) = schema else { return Ok(()) };
-    let changes_option = |(name, declared): &(&String, &AttributeSchema)| match schema.attributes.get(*name) {
+    let mut updated = schema.clone();
+    let changes_option = |&(name, &declared): &(&String, &AttributeSchema)| match schema.attributes.get(name)
+    {
+        // The import itself reports a declaration that conflicts with the attribute.
         Some(current) => {
-            (current.filterable && !declared.filterable)
-                || (declared.is_partition_key && !current.is_partition_key)
-                || declared.text.get_indexes().subtract(current.text.get_indexes()) != Default::default()
+            updated.declare_attribute(name, declared).is_ok()
+                && get_options(&updated.attributes[name]) != get_options(current)
         }
         None => declared.is_partition_key,
     };
     let Some((name, _)) = attributes.iter().find(changes_option) else { return Ok(()) };
     denial.message += &format!(", which an import needs to change the options of attribute {name:?}");
     Err(denial)
+}
+
+/// Returns `attribute` without the state of its backfill, which is no option.
+fn get_options(attribute: &AttributeSchema) -> AttributeSchema {
+    let mut options = *attribute;
+    options.text.backfilled = Default::default();
+    options
 }

@@ -87,7 +87,7 @@ async fn begin_import(
         part_layout,
         joined_import_ids,
     };
-    authorize_declaration(&state, &scope, &authorization, &request.declaration.attributes).await?;
+    authorize_declaration(&state, &scope, &authorization, &request.declaration.attributes, identity).await?;
     let import_id =
         state.node.get_import_service().begin_import(scope.get_namespace(), request, identity).await?;
     let details = AuditDetails { job_id: Some(import_id), ..AuditDetails::default() };
@@ -132,7 +132,7 @@ async fn extend_import_schema(
         attempt.parse_request(&state, request).await?;
     let (job_id, schema) =
         (parse_job_path(path)?.job_id, WireSchema { distance_metric, schema }.parse_schema()?);
-    authorize_declaration(&state, &scope, &authorization, &schema.attributes).await?;
+    authorize_declaration(&state, &scope, &authorization, &schema.attributes, identity).await?;
     state
         .node
         .get_import_service()

@@ -87,6 +87,9 @@ async fn each_change_and_export_has_one_line_without_row_contents() {
         assert!(has_fields && !line.to_string().contains("secret"), "expected {expected}, got {line}");
     }
     assert_eq!(lines[..3], expected[..3]);
+    // `read_lines` skips the attempt lines.
+    let log = std::fs::read_to_string(log_file.path()).unwrap();
+    assert!(!log.contains("secret"), "the log has an attribute value: {log}");
 }
 
 #[tokio::test]

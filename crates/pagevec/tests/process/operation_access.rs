@@ -77,7 +77,9 @@ async fn the_files_of_an_export_do_not_name_its_snapshot() {
     command.args(["export", "--url", &node.api.url, "--namespace", "docs"]).arg(&path);
     command.args(["--snapshot", "investigation", "--filters", r#"["matter", "Eq", "m7"]"#]);
     assert!(command.output().await.unwrap().status.success());
-    assert!(!String::from_utf8_lossy(&std::fs::read(path).unwrap()).contains("investigation"));
+    let text = String::from_utf8_lossy(&std::fs::read(path).unwrap()).into_owned();
+    assert!(!text.contains("investigation"));
+    assert!(!text.contains("pagevec.snapshot"), "a digest in the footer confirms a guessed name");
 }
 
 #[tokio::test]
@@ -292,4 +294,130 @@ async fn a_copy_needs_the_action_schema_to_change_an_option() {
     let (copier, body) = (node.create_client("copier"), json!({"copy_from_namespace": "source"}));
     copier.post_body("docs", &body).await.expect_error(403, "forbidden", "lacks the action schema");
     copier.post_body("new", &body).await.expect_success();
+}
+
+fn create_loader_entries() -> Json {
+    json!([create_entry("loader", json!({"actions": ["import", "export"]}))])
+}
+
+/// Opens an import of `docs` with `body`, uploads one row, and returns the path of its commit.
+async fn upload_import(api: &Api, body: Json) -> String {
+    let import_id = post_json(api, "imports", body).await.expect_success()["import_id"].take();
+    let part =
+        json!({"upsert_rows": [{"id": import_id, "vector": [1, 2], "matter": "m8", "text": "merger"}]});
+    let request =
+        api.create_request(Method::PUT, &format!("/v1/namespaces/docs/imports/{import_id}/parts/0"));
+    Reply::receive(request.json(&part)).await.expect_success();
+    format!("imports/{import_id}/commit")
+}
+
+async fn post_keyed_json(api: &Api, path: &str, key: &str, body: &Json) -> Reply {
+    Reply::receive(api.create_request(Method::POST, path).header("idempotency-key", key).json(body)).await
+}
+
+#[tokio::test]
+async fn a_first_import_with_a_partition_key_is_resumed_without_the_action_schema() {
+    let node = KeyedNode::start(create_loader_entries(), &["--role", "query"]).await;
+    let loader = node.create_client("loader");
+    let body = json!({"resume_key": "rows", "schema": {"matter": {"type": "string", "partition_key": true}}});
+    let commit_path = upload_import(&loader, body.clone()).await;
+    post_json(&loader, &commit_path, json!({"part_count": 1})).await.expect_success();
+    for has_later_write in [false, true] {
+        if has_later_write {
+            write_row(&node.admin).await;
+        }
+        let response = post_json(&loader, "imports", body.clone()).await.expect_success();
+        assert_eq!(format!("imports/{}/commit", response["import_id"]), commit_path);
+    }
+    let body = json!({"schema": {"text": {"type": "string", "regex": true}}});
+    post_json(&loader, "imports", body).await.expect_error(403, "forbidden", "lacks the action schema");
+}
+
+#[tokio::test]
+async fn a_repeated_copy_or_import_gets_its_first_result_after_a_schema_change() {
+    let node = KeyedNode::start(create_loader_entries(), &[]).await;
+    let loader = node.create_client("loader");
+    write_row(&node.admin).await;
+    let requests = [
+        ("/v2/namespaces/copy", json!({"copy_from_namespace": "docs"})),
+        ("/v1/namespaces/docs/imports", json!({"schema": {"title": {"type": "string", "glob": true}}})),
+    ];
+    let mut responses = Vec::new();
+    for (path, body) in &requests {
+        responses.push(post_keyed_json(&loader, path, "first", body).await.expect_success());
+    }
+    let update = json!({"text": {"type": "string", "full_text_search": true}, "title": "string"});
+    post_json(&node.admin, "schema", update).await.expect_success();
+    for ((path, body), expected) in requests.iter().zip(responses) {
+        assert_eq!(post_keyed_json(&loader, path, "first", body).await.expect_success(), expected);
+        let reply = post_keyed_json(&loader, path, "second", body).await;
+        reply.expect_error(403, "forbidden", "lacks the action schema");
+    }
+}
+
+#[tokio::test]
+async fn an_import_needs_the_action_schema_exactly_if_a_text_option_changes() {
+    let node = KeyedNode::start(create_loader_entries(), &["--role", "query"]).await;
+    let loader = node.create_client("loader");
+    let declare_text = |option: &str, value: Json| json!({"text": {"type": "string", option: value}});
+    let declare_revision = |revision: u32| declare_text("full_text_search", json!({"revision": revision}));
+    write_row(&node.admin).await;
+    for update in [declare_revision(0), declare_text("glob", true.into())] {
+        post_json(&node.admin, "schema", update).await.expect_success();
+    }
+    for schema in [declare_text("regex", true.into()), declare_revision(1)] {
+        let reply = post_json(&loader, "imports", json!({"schema": schema})).await;
+        reply.expect_error(403, "forbidden", "lacks the action schema");
+    }
+    let commit_path = upload_import(&loader, json!({})).await;
+    let body = json!({"schema": declare_text("full_text_search", true.into())});
+    let declared_commit_path = upload_import(&loader, body).await;
+    post_json(&loader, &declared_commit_path, json!({"part_count": 1})).await.expect_success();
+    post_json(&node.admin, "schema", declare_revision(1)).await.expect_success();
+    post_json(&loader, &commit_path, json!({"part_count": 1})).await.expect_success();
+}
+
+#[tokio::test]
+async fn a_write_cannot_declare_a_filter_that_a_committed_import_disables() {
+    let node = KeyedNode::start(create_loader_entries(), &["--role", "query"]).await;
+    let loader = node.create_client("loader");
+    node.admin.upsert_row("docs", 1).await.expect_success();
+    let declare = |name: &str, is_filterable| json!({name: {"type": "string", "filterable": is_filterable}});
+    let commit_path = upload_import(&loader, json!({"schema": declare("matter", false)})).await;
+    post_json(&loader, &commit_path, json!({"part_count": 1})).await.expect_success();
+    let reply = post_json(&node.admin, "schema", declare("matter", true)).await;
+    reply.expect_error(400, "invalid_input", "in a committed import");
+    post_json(&node.admin, "schema", declare("text", true)).await.expect_success();
+
+    let job_path = format!("/v1/namespaces/docs/{}", commit_path.strip_suffix("/commit").unwrap());
+    Reply::receive(node.admin.create_request(Method::DELETE, &job_path)).await.expect_success();
+    post_json(&node.admin, "schema", declare("matter", true)).await.expect_success();
+}
+
+#[tokio::test]
+async fn a_filtered_key_warms_no_partition_that_a_negation_or_a_range_excludes() {
+    let (is_m7, has_text) = (json!(["matter", "Eq", "m7"]), json!(["text", "Eq", "lien"]));
+    let cases = [
+        (json!(["matter", "NotEq", "m7"]), 403),
+        (json!(["matter", "NotIn", ["m6", "m7"]]), 403),
+        (json!(["And", [has_text, ["matter", "Gt", "m7"]]]), 403),
+        (json!(["Not", ["Or", [has_text, is_m7]]]), 403),
+        (json!(["Not", ["And", [has_text, is_m7]]]), 202),
+        (json!(["Or", [["id", "Eq", 1], ["matter", "NotEq", "m7"]]]), 202),
+    ];
+    let entries = cases.iter().enumerate().map(|(index, (filter, _))| {
+        create_entry(&format!("counsel-{index}"), json!({"access": "read-only", "filters": filter}))
+    });
+    let node = KeyedNode::start(Json::from_iter(entries), &["--role", "query"]).await;
+    write_row(&node.admin).await;
+    let update = json!({"matter": {"type": "string", "partition_key": true}});
+    post_json(&node.admin, "schema", update).await.expect_success();
+    for (index, (filter, m7_status)) in cases.iter().enumerate() {
+        let client = node.create_client(&format!("counsel-{index}"));
+        for (value, expected_status) in [("m7", *m7_status), ("m8", 202)] {
+            let reply =
+                client.get_path(&format!("/v1/namespaces/docs/hint_cache_warm?partition_key={value}")).await;
+            assert_eq!(reply.status, expected_status, "{filter}, {value}");
+        }
+    }
 }

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use pagevec_index::{Filter, Schema, Value, format_metric};
+use pagevec_index::{Attributes, Filter, InvalidInput, RowId, Schema, format_metric};
 use pagevec_node::{NamespaceDescription, NamespacePage, Node, Scope};
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
@@ -168,14 +168,43 @@ pub struct WarmingParameters {
     partition_key: Option<String>,
 }
 
-/// Returns whether `filter` names values of the partition key, and not the one that is written as `text`.
-fn excludes_partition(schema: &Schema, filter: &Filter, text: &str) -> bool {
-    let values = schema.get_partition_key().and_then(|name| filter.find_required_values(name));
-    let (Some(values), Ok(hash)) = (values, schema.hash_partition_key_text(text)) else { return false };
-    !values.into_iter().flatten().map(Value::to_json).any(|json| {
-        let text = json.as_str().map_or_else(|| json.to_string(), str::to_owned);
-        schema.hash_partition_key_text(&text).is_ok_and(|other| other == hash)
-    })
+/// Returns whether `filter` is false for each row whose partition key is written as `text`.
+fn excludes_partition(schema: &Schema, filter: &Filter, text: &str) -> Result<bool, InvalidInput> {
+    let (Some(name), Ok(value)) = (schema.get_partition_key(), schema.parse_partition_key(text)) else {
+        return Ok(false);
+    };
+    let attributes = Attributes::from_iter([(name.to_owned(), value)]);
+    Ok(evaluate_partially(schema, filter, &attributes)? == Some(false))
+}
+
+/// Evaluates `filter` in three-valued logic, in which a condition on the id or on an attribute other than `attributes`
+/// is `None`.
+fn evaluate_partially(
+    schema: &Schema,
+    filter: &Filter,
+    attributes: &Attributes,
+) -> Result<Option<bool>, InvalidInput> {
+    match filter {
+        Filter::And(children) | Filter::Or(children) => {
+            let absorbing_value = matches!(filter, Filter::Or(_));
+            let mut result = Some(!absorbing_value);
+            for child in children {
+                match evaluate_partially(schema, child, attributes)? {
+                    Some(value) if value == absorbing_value => return Ok(Some(value)),
+                    Some(_) => {}
+                    None => result = None,
+                }
+            }
+            Ok(result)
+        }
+        Filter::Not(child) => Ok(evaluate_partially(schema, child, attributes)?.map(|value| !value)),
+        _ if filter.list_attribute_names().iter().any(|name| attributes.get(name).is_some()) => {
+            let mut condition = filter.clone();
+            schema.conform_filter(&mut condition)?;
+            Ok(Some(condition.matches(&RowId::Integer(0), attributes)))
+        }
+        _ => Ok(None),
+    }
 }
 
 pub async fn warm_namespace(
@@ -187,7 +216,9 @@ pub async fn warm_namespace(
     let Query(parameters) = parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
     if let (Some(filter), Some(text)) = (scope.get_row_filter(), &parameters.partition_key) {
         let head = state.node.get_retention_service().confirm_head(scope.get_namespace()).await?;
-        if head.schema.as_ref().is_some_and(|schema| excludes_partition(schema, filter, text)) {
+        if let Some(schema) = &head.schema
+            && excludes_partition(schema, filter, text)?
+        {
             return Err(principal.create_denial("has filters that exclude this partition_key"));
         }
     }

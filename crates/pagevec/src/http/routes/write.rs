@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::Response;
 use pagevec_index::RowId;
-use pagevec_node::{ErrorCode, MemoryClass, Node, Scope, WriteIdentity};
+use pagevec_node::{ErrorCode, MemoryClass, Scope, WriteIdentity};
 use serde_json::json;
 
 use crate::http::audit::AuditSubject;
@@ -46,8 +46,7 @@ pub async fn write_rows(
     reservation.wait_for_growth(byte_count).await?;
     reservation.resize_to(byte_count)?;
     if let Some(source_scope) = source_scope {
-        crate::bulk::authorize_copy(&state, &scope, &authorization, &source_scope).await?;
-        return copy_namespace(&state.node, &scope, &source_scope, identity).await;
+        return copy_namespace(&state, &scope, &authorization, &source_scope, identity).await;
     }
     let summary = WriteSummary::new(&write.request, write.returns_affected_ids);
 
@@ -74,12 +73,17 @@ pub async fn write_rows(
 }
 
 async fn copy_namespace(
-    node: &Node,
+    state: &ApiState,
     scope: &Scope,
+    authorization: &Authorization,
     source: &Scope,
     identity: WriteIdentity,
 ) -> Result<Response, ApiError> {
-    let outcome = node.copy_namespace(scope, source, identity).await?;
+    let outcome = match crate::bulk::authorize_copy(state, scope, authorization, source).await {
+        Ok(()) => state.node.copy_namespace(scope, source, identity).await?,
+        // The source's schema can have changed since an earlier attempt was authorized.
+        Err(error) => state.node.wait_for_earlier_copy(scope, source, identity).await?.ok_or(error)?,
+    };
     let body = json!({
         "status": "OK",
         "message": "the namespace is copied",
