@@ -150,7 +150,8 @@ class Generator:
                 generate_vector(source, self.dimension),
             ]
         }
-        max_distance = 0.25 if self.metric == "cosine_distance" else 32
+        cosine_distance = 0.4 if self.dimension == SIGN_SCAN_DIMENSION else 0.25
+        max_distance = cosine_distance if self.metric == "cosine_distance" else 32
         group_by = source.choice([names, [names[0], {"tag": ["ForEachUnique", "tags"]}]])
         variants: list[Json] = [
             {"aggregate_by": {"count": ["Count"]}, "group_by": group_by, "top_k": source.choice([5, 200])},

@@ -75,7 +75,7 @@ fn recall_holds_for_a_wider_filter_on_large_norms() {
     let mut model = Model { layout: Default::default(), ..Model::new(Metric::EuclideanSquared, DIMENSION) };
     (model.layout.segment_row_count, model.layout.copy_count) = (16_384, 0);
     model.add_run(0, rows);
-    for match_count in [4_800, 6_000] {
+    for match_count in [4_800, 6_000, 9_000, 12_000] {
         let filter = Some(Filter::compare("id", Operator::Lt, pagevec_index::RowId::from(match_count)));
         let (recall, _) = model.measure_queries(queries, &SearchRequest { filter, ..Default::default() });
         assert!(recall >= 0.95, "recall {recall} with match_count {match_count}");
