@@ -61,6 +61,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [One memory pool, by decoded size](memory-pool.md)
 - [One client cannot take the fleet](fair-scheduling.md)
 - [One throttled prefix](hot-prefixes.md)
+- [Cancelling running work](cancellation.md)
 
 ## CPU time
 
@@ -144,6 +145,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Messages that can gain fields](wire-format.md)
 - [Mutual TLS, and copies of the bucket](mutual-tls.md)
 - [Standby fleets](standby-fleets.md)
+- [Superseded fleets](superseded-fleets.md)
 
 ## Stores, clients and operations
 
