@@ -141,8 +141,16 @@ impl QueryPermit {
             if waits.compute_latency() >= SHEDDING_AGE {
                 if waits.is_sheddable {
                     break "needs a replica that is overloaded, or that is loading the segments of lost nodes";
-                } else if self.admission.state.lock().should_shed(self.query_count) {
+                }
+                let (should_shed, is_overloaded) = {
+                    let state = self.admission.state.lock();
+                    (state.should_shed(self.query_count), state.is_overloaded())
+                };
+                if should_shed {
                     break "runs on an overloaded node";
+                } else if is_overloaded {
+                    // The decision under overload is final, since a later one would delay the refusal.
+                    return std::future::pending().await;
                 }
             }
             sleep(SHEDDING_CHECK_INTERVAL).await;
@@ -265,9 +273,11 @@ impl State {
 
     /// A request of `query_count` queries is spared beside fewer than `min_limit` others, so that some finish even if all are slow.
     fn should_shed(&self, query_count: usize) -> bool {
-        self.limit.is_finite()
-            && self.has_evidence(Instant::now())
-            && self.running_count - query_count >= self.min_limit
+        self.is_overloaded() && self.running_count - query_count >= self.min_limit
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.limit.is_finite() && self.has_evidence(Instant::now())
     }
 
     fn record_search(&mut self, latency: Duration, read_latency: Duration, has_failed: bool) {

@@ -355,3 +355,22 @@ async fn busiest_tenant_leaves_half_of_the_limit_to_the_others() {
     let permits = ["first", "second", "third", "first"].map(take_permits);
     assert_eq!(permits.map(|permits| permits.len()), [20, 10, 0, 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn query_that_was_spared_under_overload_is_not_shed_later() {
+    let cluster = start_clusters(1).await.remove(0);
+    let admission = Admission::new(100);
+    let query = async {
+        sleep(SHEDDING_AGE - SHEDDING_CHECK_INTERVAL).await;
+        admission.state.lock().limit = 100.0;
+        admission.state.lock().record_evidence(Instant::now());
+        sleep(3 * SHEDDING_CHECK_INTERVAL).await;
+        admission.state.lock().add_running_queries(TenantId::default(), SMALL_CLUSTER_MIN_LIMIT);
+        assert!(admission.state.lock().should_shed(1));
+        mark_query_sheddable();
+        sleep(3 * SHEDDING_CHECK_INTERVAL).await;
+        Ok(())
+    };
+    let permit = admission.admit_query(&cluster, TenantId::default()).unwrap();
+    permit.run_query(query.boxed()).await.unwrap();
+}
