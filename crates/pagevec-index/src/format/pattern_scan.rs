@@ -10,8 +10,10 @@ use super::{Extent, FormatError, SectionPage, SegmentData};
 use crate::Filter;
 use crate::rows::{RowMask, TextCondition, TextMatcher};
 
-/// The CPU time after which a slice tests no further row. Each slice may have to compile its patterns again.
+/// The CPU time for which a slice tests rows.
 const SLICE_DURATION: Duration = Duration::from_millis(50);
+/// Each slice may have to compile its first pattern again, so it tests rows for at least this multiple of that time.
+const COMPILE_TIME_FACTOR: u32 = 4;
 /// A slice reads the clock after this many bytes of strings.
 const CLOCK_INTERVAL_BYTES: usize = 4 << 10;
 
@@ -90,14 +92,7 @@ impl PatternScan {
         pages: &[Arc<SectionPage>],
         get_cpu_time: impl Fn() -> Duration,
     ) -> Result<bool, FormatError> {
-        let (end_time, mut untimed_bytes) = (get_cpu_time() + SLICE_DURATION, 0);
-        let mut should_pause = |row_bytes| {
-            untimed_bytes += row_bytes;
-            untimed_bytes >= CLOCK_INTERVAL_BYTES && {
-                untimed_bytes = 0;
-                get_cpu_time() >= end_time
-            }
-        };
+        let (start_time, mut end_time, mut untimed_bytes) = (get_cpu_time(), None, 0);
         let mut work_by_condition = Vec::<(Arc<TextCondition>, Vec<_>)>::new();
         for (page_index, page) in pages.iter().enumerate() {
             let (extent, ref task_indexes) = self.pending_pages[page_index];
@@ -119,6 +114,14 @@ impl PatternScan {
             let matcher = matcher.map_err(|error| FormatError::new(&work[0].0, error.to_string()))?;
             let TextMatcher::Pattern(pattern) = &*matcher else { continue };
             let mut matcher = pattern.create_matcher();
+            let end_time = *end_time.get_or_insert_with(|| compute_slice_end(start_time, get_cpu_time()));
+            let mut should_pause = |row_bytes| {
+                untimed_bytes += row_bytes;
+                untimed_bytes >= CLOCK_INTERVAL_BYTES && {
+                    untimed_bytes = 0;
+                    get_cpu_time() >= end_time
+                }
+            };
             for (_, strings, page_index, task_index) in work {
                 let PatternTask { candidates, matches, .. } = &mut self.tasks[task_index];
                 if !strings.match_rows(&mut matcher, candidates, &mut matches.rows, &mut should_pause) {
@@ -138,5 +141,25 @@ impl PatternScan {
             self.segments[segment_index].pattern_matches.push(matches);
         }
         self.segments
+    }
+}
+
+/// Returns the end of a slice that began at `start_time` and had compiled its first pattern at `compiled_time`.
+fn compute_slice_end(start_time: Duration, compiled_time: Duration) -> Duration {
+    compiled_time + SLICE_DURATION.max(COMPILE_TIME_FACTOR * compiled_time.saturating_sub(start_time))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slice_spends_most_of_its_time_on_rows_however_long_the_compilation_takes() {
+        let start_time = Duration::from_secs(7);
+        for compile_time in [0, 10, 60, 240].map(Duration::from_millis) {
+            let compiled_time = start_time + compile_time;
+            let scan_time = compute_slice_end(start_time, compiled_time).saturating_sub(compiled_time);
+            assert!(scan_time >= SLICE_DURATION && scan_time >= 3 * compile_time, "{compile_time:?}");
+        }
     }
 }
