@@ -231,6 +231,9 @@ impl Scheduler {
         let is_stalled = self.gc_schedule.is_stalled()
             || self.mirror_schedule.is_stalled()
             || is_waiting_for_other_fleet(&self.services.cluster, &head);
+        if !(is_idle && is_stalled) {
+            stall_admission.release_unused_permit(is_stalled || head.collection_failure_ms.is_some());
+        }
         let should_end = is_idle && is_stalled && !stall_admission.try_admit();
         // Before the term ends, each schedule completes its work unless it fails.
         let is_gc_done =

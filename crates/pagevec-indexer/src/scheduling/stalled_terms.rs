@@ -32,6 +32,12 @@ impl StallAdmission {
         Self { queue, permit: permit.map(|permit| (permit, Instant::now())) }
     }
 
+    /// Releases the permit of a term that does not wait now. While `is_failure_recorded`, the term keeps it for its time slice,
+    /// because its next attempt can fail.
+    pub fn release_unused_permit(&mut self, is_failure_recorded: bool) {
+        self.permit.take_if(|(_, start)| !is_failure_recorded || start.elapsed() >= PERMIT_TIME_SLICE);
+    }
+
     /// Returns whether the term, which is stalled, may stay open.
     pub fn try_admit(&mut self) -> bool {
         if self.permit.is_none() {

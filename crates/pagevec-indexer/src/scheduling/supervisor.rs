@@ -70,7 +70,7 @@ pub struct SupervisorState {
     /// Whether a rollback of both the head and its copy before this node started is ruled out. Until then, a write
     /// leads to a listing, which finds the newer objects.
     is_head_verified: AtomicBool,
-    /// The newest known version at the end of this node's last term, or 0.
+    /// The newest known version at the end of this node's last term. Before its first, the first version that it could lead, or 0.
     term_end_version: AtomicU64,
     /// A manifest's id, and the wall-clock time of its first erasure.
     first_erasure: Mutex<(Option<ArtifactId>, Option<u64>)>,
@@ -281,11 +281,14 @@ impl Supervisor {
                 sleep(self.environment.add_jitter(STANDBY_INTERVAL)).await;
                 return Ok(NextWork::NOW);
             }
-            let term_end_version = state.term_end_version.load(Ordering::SeqCst);
+            let term_end_version = state
+                .term_end_version
+                .compare_exchange(0, head.version, Ordering::SeqCst, Ordering::SeqCst)
+                .map_or_else(|version| version, |_| head.version);
             let is_stalled = (head.collection_failure_ms.is_some()
                 || is_waiting_for_other_fleet(&self.cluster, &head))
                 && head.find_maintenance_job().is_some()
-                && [0, head.version].contains(&term_end_version)
+                && head.version == term_end_version
                 && flush.is_none_or(|plan| plan.is_deferred)
                 && list_committed_imports(&head).next().is_none();
             if is_stalled && stall_request.as_mut().now_or_never().is_none() {

@@ -228,3 +228,56 @@ fn unreachable_mirror_keeps_few_terms_open_and_all_settle_after_its_return() {
         }
     });
 }
+
+/// Starts a mirror outage on one node, and returns 12 namespaces that it has stalled. The node has 4 permits.
+async fn stall_namespaces(simulation: &Simulation) -> Vec<&'static str> {
+    simulation.set_mirror_faults(StoreFaults::outage(Duration::from_millis(5)));
+    let names = Vec::from_iter((0..12).map(|index| &*format!("tenant-{index}").leak()));
+    for name in &names {
+        simulation.write(0, name, SHAPE, simulation.generate_upserts(SHAPE, 0..9)).await.unwrap();
+    }
+    sleep(3 * MINUTE).await;
+    names
+}
+
+#[test]
+fn busy_namespaces_release_their_permits_after_a_mirror_outage() {
+    let topology = Topology { roles: vec![pagevec_node::Role::All], replica_count: 1, ..create_topology() };
+    run_scenario(topology, async |simulation| {
+        let names = stall_namespaces(&simulation).await;
+        let (idle_names, busy_names) = names.split_at(6);
+        let write_rows = async || {
+            let write = |&name| simulation.write(0, name, SHAPE, simulation.generate_upserts(SHAPE, 0..1));
+            futures::future::try_join_all(busy_names.iter().map(write)).await.unwrap();
+            sleep(Duration::from_millis(500)).await;
+        };
+        for _ in 0..160 {
+            write_rows().await;
+        }
+        simulation.set_mirror_faults(StoreFaults::default());
+        for _ in 0..160 {
+            write_rows().await;
+        }
+        for name in idle_names {
+            assert_eq!(simulation.get_head(name).collection_failure_ms, None, "{name}");
+        }
+    });
+}
+
+#[test]
+fn restarted_indexer_handles_a_change_of_a_stalled_namespace_at_once() {
+    let topology = Topology { roles: vec![pagevec_node::Role::All], replica_count: 1, ..create_topology() };
+    run_scenario(topology, async |simulation| {
+        let names = stall_namespaces(&simulation).await;
+        restart_all_nodes(&simulation).await;
+        sleep(Duration::from_secs(20)).await;
+        let get_term_id = |name| simulation.get_head(name).find_maintenance_job();
+        let old_ids = Vec::from_iter(names.iter().map(|name| get_term_id(name)));
+        for name in &names {
+            simulation.purge_namespace(0, name).await.unwrap();
+        }
+        sleep(Duration::from_secs(15)).await;
+        let new_count = names.iter().zip(old_ids).filter(|(name, id)| get_term_id(name) != *id).count();
+        assert!(new_count >= 8, "{new_count} of the 8 waiting namespaces have begun a term");
+    });
+}
