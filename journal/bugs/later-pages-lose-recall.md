@@ -19,7 +19,8 @@ excluded rows counts them only in the entry segment, and starts at twice the wid
 The right half used `effort=15` for all pages, the first one included, and 300 of the 500 queries.
 
 **Failed attempts.** [Further stages](../excluded-neighborhoods.md) changed nothing. A wider read plan gave 0.940 on page 4.
+At first the recall check gained the levels too, since it excludes ids in place of any filter. It then measured a wider search than a filter on an attribute gets.
 
 **Cost.** Later pages scan 1.3 to 1.6 times as many codes, and read a fifth more. A filter that excludes ten unrelated ids pays for the levels too.
 
-**Test.** `later_pages_keep_the_recall_of_the_first`.
+**Test.** `later_pages_keep_the_recall_of_the_first`, `a_representative_filter_gets_no_effort_of_a_later_page`.

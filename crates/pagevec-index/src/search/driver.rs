@@ -19,6 +19,7 @@ use super::{
     EffortBoost, EstimatedRow, Estimates, IndexView, LogMask, RotatedQueries, ScanFilter, ScanQuery,
     SearchBackend, SearchOutput, SearchParameters, SearchRequest, Traversal,
 };
+use crate::Filter;
 use crate::{FormatError, LogView, RowLocation};
 
 /// A verified search merges few ranges, because the network link of its node bounds a recall check.
@@ -68,6 +69,13 @@ impl Inputs {
     }
 }
 
+fn create_boosted_parameters(request: &SearchRequest, effort: u8, boost: EffortBoost) -> SearchParameters {
+    SearchParameters {
+        boost: boost.adapt_to_query(&request.vector),
+        ..SearchParameters::new(request, effort)
+    }
+}
+
 impl Search {
     /// Prepares `request` at `effort`, a level from 0 to [`MAX_EFFORT`](super::MAX_EFFORT).
     pub fn new(index: Arc<IndexView>, request: SearchRequest, effort: u8) -> Self {
@@ -76,9 +84,21 @@ impl Search {
 
     /// Like [`Self::new`], with extra effort if the query is out of distribution.
     pub fn with_boost(index: Arc<IndexView>, request: SearchRequest, effort: u8, boost: EffortBoost) -> Self {
-        let boost = boost.adapt_to_query(&request.vector);
-        let parameters = SearchParameters { boost, ..SearchParameters::new(&request, effort) };
+        let parameters = create_boosted_parameters(&request, effort, boost);
         Self::with_parameters(index, request, parameters)
+    }
+
+    /// Like [`Self::with_boost`] for an unfiltered `request`, to which it adds `filter`. That stands for any filter with the
+    /// same matches, so a list of excluded ids does not get the effort of a later page.
+    pub fn with_representative_filter(
+        index: Arc<IndexView>,
+        request: SearchRequest,
+        filter: Option<Filter>,
+        effort: u8,
+        boost: EffortBoost,
+    ) -> Self {
+        let parameters = create_boosted_parameters(&request, effort, boost);
+        Self::with_parameters(index, SearchRequest { filter, ..request }, parameters)
     }
 
     /// Prepares `request` with explicit thresholds.

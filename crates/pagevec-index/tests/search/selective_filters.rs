@@ -81,3 +81,22 @@ fn recall_holds_for_a_wider_filter_on_large_norms() {
         assert!(recall >= 0.95, "recall {recall} with match_count {match_count}");
     }
 }
+
+#[test]
+fn a_representative_filter_gets_no_effort_of_a_later_page() {
+    let (view, boost) = (SHARED.index.get_view(), EffortBoost::default());
+    let count_codes = |mut search: Search| {
+        block_on(search.run(&Default::default(), &SHARED.index)).unwrap().scanned_code_count
+    };
+    let (mut page_code_count, mut representative_code_count) = (0, 0);
+    for query in GENERATOR.generate_queries(2_000..2_020).chunks(DIMENSION) {
+        let request = create_request(query, 10);
+        let hits = SHARED.index.search(request.clone(), 0).unwrap().hits;
+        let filter = Some(!Filter::id_in(hits.into_iter().map(|hit| hit.id).collect()));
+        let page_request = SearchRequest { filter: filter.clone(), ..request.clone() };
+        page_code_count += count_codes(Search::with_boost(view.clone(), page_request, 0, boost));
+        representative_code_count +=
+            count_codes(Search::with_representative_filter(view.clone(), request, filter, 0, boost));
+    }
+    assert!(representative_code_count < page_code_count, "{representative_code_count} of {page_code_count}");
+}

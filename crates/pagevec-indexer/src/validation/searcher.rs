@@ -246,9 +246,10 @@ impl Searcher for CandidateSearcher<'_> {
         filter: Option<Filter>,
         settings: SearchSettings,
     ) -> Result<Option<SearchOutput>> {
-        let (SearchSettings { effort, boost }, request) =
-            (settings, SearchRequest { filter, ..create_request(query, RECALL_DEPTH) });
-        self.run_search(1, |view| Search::with_boost(view, request.clone(), effort, boost)).await
+        let (SearchSettings { effort, boost }, request) = (settings, create_request(query, RECALL_DEPTH));
+        let create_search =
+            |view| Search::with_representative_filter(view, request.clone(), filter.clone(), effort, boost);
+        self.run_search(1, create_search).await
     }
 
     async fn find_exact_distances(
