@@ -157,11 +157,11 @@ impl Handover {
             let is_transient = should_retry(error);
             async move { is_transient && (may_wait || (is_served && self.has_warm_peer(peers).await)) }
         };
+        let mut is_lost = |error: &Error| {
+            error.code == ErrorCode::VersionRetired && !missing_object_messages.insert(error.message.clone())
+        };
         match self.clone().warm_segments(names.into_iter().collect()).await {
-            Err(error)
-                if error.code == ErrorCode::VersionRetired
-                    && !missing_object_messages.insert(error.message.clone()) =>
-            {
+            Err(error) if is_lost(&error) => {
                 tracing::error!(%error, "an object of a current version is lost; the node joins without it");
             }
             Err(error) if is_retried(&error).await => return Err(error),
@@ -174,7 +174,7 @@ impl Handover {
             && self.segment_cache.copy_active_keys(peers).await
             && let Err(error) = self.clone().warm_segments(Vec::new()).await
         {
-            if is_retried(&error).await {
+            if !is_lost(&error) && is_retried(&error).await {
                 return Err(error);
             }
             tracing::warn!(%error, "warming failed; the segments of partition keys will be loaded on demand");
