@@ -104,6 +104,7 @@ r² was chosen first. With the simplified search, a rebalancing no longer lowere
 
 Only the exponent has a steady effect. r⁴ costs 15% more calls on hot topics, and exposed [a fault under stalls](queue-detection.md). The chosen pair costs 4%.
 It was selected on the seed of that test, so a part of its gain may be chance. Its cost under uniform traffic was not measured.
+The cost [now grows faster](bugs/stale-load-history-after-rebalancing.md) beyond r = 1.25.
 
 ### 200 nodes
 

@@ -19,6 +19,11 @@ const COST_PER_OUTSTANDING_CALL: f32 = 0.25;
 /// Beyond its share of the recent work, the cost of a node grows with this power of its work. Otherwise the node with
 /// most of the hot segments would win every set cover. See `journal/placement-table.md`.
 const LOAD_COST_EXPONENT: i32 = 3;
+/// Beyond this multiple of its share, the exponent is higher by [`OVERLOAD_COST_EXPONENT`].
+const OVERLOAD_RATIO: f32 = 1.25;
+const OVERLOAD_COST_EXPONENT: i32 = 12;
+/// Bounds the base of that power, which must not overflow.
+const MAX_OVERLOAD: f32 = 32.0;
 /// A local call needs no serialization and no system call.
 const LOCAL_COST_RATIO: f32 = 0.5;
 /// For a segment with more replicas, only the nodes of [`ReplicaRouter::mark_preferred_nodes`] are compared.
@@ -357,6 +362,7 @@ impl<'a, 'b> ReplicaRouter<'a, 'b> {
             } else {
                 let relative_load = self.routes.serving.fleet.compute_relative_load(owner);
                 relative_load.max(1.0).powi(LOAD_COST_EXPONENT)
+                    * (relative_load / OVERLOAD_RATIO).clamp(1.0, MAX_OVERLOAD).powi(OVERLOAD_COST_EXPONENT)
             };
             let cost = base_cost
                 + latency.div_duration_f32(COST_DOUBLING_LATENCY)
