@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `node_joins_without_lost_segments_while_a_key_is_in_use`.
+**Test.** None. A simulation test also passed without the fix, and was dropped. With the tester's script, the node is ready in 1 s.

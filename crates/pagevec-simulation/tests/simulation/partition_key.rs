@@ -271,29 +271,3 @@ fn key_is_one_filterable_scalar_even_while_an_import_holds_it() {
         }
     });
 }
-
-#[test]
-fn node_joins_without_lost_segments_while_a_key_is_in_use() {
-    run_scenario(Topology::default(), async |simulation| {
-        index_rows(&simulation, 0, 0..200).await;
-        declare_key(&simulation).await;
-        simulation.wait_until_settled(NAME).await;
-        for node_index in [0, 1, 2].repeat(3) {
-            let query = Query { group: Some(1), ..Query::exact(10) };
-            simulation.query(node_index, NAME, query).await.unwrap();
-        }
-        let runs = read_manifest(&simulation).runs;
-        for run in runs.iter().filter(|run| Layout::Global.contains_region(&run.region)) {
-            // The segments precede the top layers.
-            for part in 0..run.info.top.part {
-                simulation
-                    .replace_object(&format_part_key(NAME, run.info.top.artifact_id, part), None)
-                    .unwrap();
-            }
-        }
-        let start = tokio::time::Instant::now();
-        simulation.restart_node(1);
-        simulation.wait_until_ready().await;
-        assert!(start.elapsed() < std::time::Duration::from_secs(50), "ready after {:?}", start.elapsed());
-    });
-}
