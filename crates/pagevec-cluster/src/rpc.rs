@@ -17,7 +17,7 @@ use crate::encoding::{decode_message, encode_message};
 use pagevec_error::{Error, ErrorCode};
 
 /// Only nodes with the same protocol version form a cluster.
-pub const PROTOCOL_VERSION: u16 = 11;
+pub const PROTOCOL_VERSION: u16 = 12;
 /// The first byte of a reply.
 const SUCCESS_TAG: u8 = 0;
 const ERROR_TAG: u8 = 1;
