@@ -224,7 +224,8 @@ impl SegmentClient {
         operation: Arc<O>,
         tasks: Vec<(SegmentAddress, O::Task)>,
     ) -> Result<Vec<O::Output>> {
-        let tag = begin_fan_out(tasks.len());
+        let fan_out = begin_fan_out(tasks.len());
+        let tag = fan_out.tag;
         let _timer = (operation.is_long() || tag.is_backlogged).then(time_long_scan);
         for _ in 1..MAX_FAILED_NODE_COUNT {
             let members = self.cluster.get_members();
