@@ -68,8 +68,20 @@ pub struct Workload<'a> {
 }
 
 impl Workload<'_> {
+    /// Returns the sets of the filters of `kind`, or without one a set of all queries.
+    pub fn list_query_sets(&self, kind: Option<FilterKind>, selectivity: f64) -> Result<Vec<QuerySet>> {
+        match kind {
+            Some(kind) => self.load_query_sets(kind, selectivity),
+            None => Ok(vec![QuerySet {
+                filter: None,
+                match_count: self.row_count as usize,
+                queries: self.queries.to_vec(),
+            }]),
+        }
+    }
+
     /// Returns the queries for filters of `kind` that match about the fraction `selectivity` of the rows.
-    pub fn load_query_sets(&self, kind: FilterKind, selectivity: f64) -> Result<Vec<QuerySet>> {
+    fn load_query_sets(&self, kind: FilterKind, selectivity: f64) -> Result<Vec<QuerySet>> {
         let path = self.directory.join(format!("filter-{kind:?}-{selectivity}"));
         if !path.exists() {
             let dataset = DatasetSource::read(self.directory)?.open_dataset()?;

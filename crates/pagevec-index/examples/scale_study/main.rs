@@ -4,6 +4,7 @@
 //! table row per line of standard input. A line holds `effort` and fields of `SearchParameters` and of `Variant` as
 //! `name=value`. The ground truth of a filter is computed at its first use, and stored in the directory.
 //! `route` measures the top layers of far more runs, by giving those that `build` stored the centroids of smaller regions.
+//! `coordinator` measures the whole work of the coordinator on a model of billions of rows.
 //!
 //! ```text
 //! cargo run --release --example scale_study -- build /tmp/study --row-count 10000000
@@ -12,6 +13,7 @@
 
 mod attributes;
 mod build;
+mod coordinator;
 mod dataset;
 mod filters;
 mod fleet;
@@ -40,6 +42,7 @@ enum Command {
     Build(build::Arguments),
     Measure(measure::Arguments),
     Route(route::Arguments),
+    Coordinator(coordinator::Arguments),
 }
 
 /// The file of one run.
@@ -80,6 +83,7 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Build(arguments) => build::build_directory(&arguments),
         Command::Measure(arguments) => measure::measure_variants(&arguments),
+        Command::Coordinator(arguments) => coordinator::measure_coordinator(&arguments),
         Command::Route(arguments) => route::measure_routing(&arguments),
     }
 }

@@ -45,6 +45,8 @@ mod segment_traversal;
 mod selectivity;
 mod sign_scan;
 mod steps;
+#[cfg(feature = "test-support")]
+mod synthetic;
 mod task_execution;
 mod ties;
 mod traversal;
