@@ -6,7 +6,7 @@
 
 **Cause.** A filter lowers the alignment of every query, so a filtered query qualified for a sign scan only by its spectrum. A basis without principal components has none.
 
-**Fix.** Such a segment corrects the alignment for the selectivity, as the extra effort does. The same queries then had a recall of 1.0.
+**Fix.** Such a segment corrects the alignment for the selectivity, as the extra effort does. The same queries then had a recall of 1.0. [A measurement](selective-filter-disables-sign-scan.md) has replaced that correction.
 
 **Cost.** In those namespaces, filtered queries with a low corrected alignment now pay for a sign scan, as unfiltered ones do.
 

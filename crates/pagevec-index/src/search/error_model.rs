@@ -47,8 +47,9 @@ pub(super) struct ErrorModel {
     /// The [unresolved](UNRESOLVED_ERROR_FRACTION) rows per neighbor. From about 1 on, the order of the estimates is
     /// increasingly noise, and the plan has assumed too small a cutoff.
     unresolved_ratio: f32,
-    /// By how much the bound may be below `cutoff`. See [`DENSE_ROW_RATIO`].
-    dense_range: f32,
+    /// By how much the bound may be below `cutoff`: by no more than [`DENSE_ROW_RATIO`] allows, or than the errors of the
+    /// neighbors explain. Codes underestimate the distances of rows with an unusual spectrum by far more than their errors.
+    max_bound_gap: f32,
     /// The factor by which the codes understate their errors.
     error_factor: f32,
     /// The exact squared distance and the reported error of each candidate that is in the answer, less duplicates.
@@ -103,8 +104,11 @@ impl ErrorModel {
         let dense_gap =
             (gaps.get(width).filter(|&&gap| gap < MAX_NEAR_DUPLICATE_GAP_FRACTION * last_distance))
                 .or(gaps.get(width.saturating_mul(DENSE_ROW_RATIO)));
+        let mut errors = Vec::from_iter(neighbors.iter().map(|&(_, error)| error));
+        errors.sort_unstable_by(f32::total_cmp);
+        let explained_gap = errors.get(errors.len() / 2).map(|error| MAX_ERROR_MULTIPLE * error);
         Self {
-            dense_range: dense_gap.map_or(f32::INFINITY, |&gap| gap),
+            max_bound_gap: dense_gap.copied().into_iter().chain(explained_gap).fold(f32::INFINITY, f32::min),
             cutoff: if last_distance.is_finite() {
                 last_distance - get_tolerance(last_distance)
             } else {
@@ -168,7 +172,7 @@ impl ErrorModel {
             return unread.all(|row| row.lower_bound > self.cutoff);
         } else if bound < self.cutoff
             && (tight_bound <= self.cutoff
-                || self.cutoff - bound > self.dense_range
+                || self.cutoff - bound > self.max_bound_gap
                 || (is_truncated && parameters.min_hop_share < MAX_STRICT_HOP_SHARE))
         {
             // Underestimates have set the bound, so rows with smaller errors may lie between it and the cutoff.

@@ -41,7 +41,7 @@ pub(super) fn compute_match_statistics(scan: &mut SegmentScan, step: &TraversalS
     };
     if step.index == 0 && scan_step.bound.is_infinite() {
         statistics.alignment = compute_alignment(&scan.pool.find_nearest_rows(scan_step.width));
-        statistics.needs_sign_scan = Some(needs_sign_scan(scan, statistics.alignment, selectivity));
+        statistics.needs_sign_scan = Some(needs_sign_scan(scan, statistics.alignment));
     }
     statistics
 }

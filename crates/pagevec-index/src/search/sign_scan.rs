@@ -3,31 +3,79 @@
 //! Centroids represent topics. Rows that share only a rare name with the query are in unrelated blocks, and only their
 //! residuals resemble it. See `journal/sign-scan.md`.
 
-use super::math::keep_smallest;
+use pagevec_vector::{CentroidTable, ScanLimit};
+
+use super::boost::compute_alignment;
+use super::math::{keep_smallest, list_smallest};
+use super::model::{CellShape, RowCells, compute_routing_distance};
+use super::pool::{Pool, RowEstimate};
 use super::segment_scan::SegmentScan;
-use super::selectivity::correct_alignment;
 use super::{IndexView, ScanQuery, SegmentKey};
 use crate::ResolvedFilter;
+use crate::format::get_offset_range;
 
 /// A sign scan may add this many blocks even to the traversal of a small segment.
 const MIN_BLOCK_LIMIT: usize = 4;
+/// The alignment without a filter is measured on this many nearest blocks of this many nearest groups.
+const PROBED_BLOCK_COUNT: usize = 16;
+const PROBED_GROUP_COUNT: usize = 4;
 
-/// Returns whether the query of an entry segment's `scan` needs a sign scan, given its `alignment` and the
-/// `selectivity` of its filter there.
+/// Returns whether the query of an entry segment's `scan` needs a sign scan, given its `alignment` with the matching rows.
 ///
-/// A filter lowers the alignment of every query. The query's spectrum does not depend on it, and a segment that cannot
-/// compare spectra corrects the alignment instead.
-pub(super) fn needs_sign_scan(scan: &SegmentScan, alignment: Option<f32>, selectivity: f32) -> bool {
+/// A filter lowers the alignment of an ordinary query more than that of a name, so no correction separates the two. The
+/// query's spectrum does not depend on the filter. A segment that cannot compare spectra measures the alignment without it.
+pub(super) fn needs_sign_scan(scan: &mut SegmentScan, alignment: Option<f32>) -> bool {
     let parameters = &scan.query.parameters;
-    if alignment.unwrap_or(0.0) >= parameters.max_sign_scan_alignment {
+    let is_low = |alignment: f32| alignment < parameters.max_sign_scan_alignment;
+    if !is_low(alignment.unwrap_or(0.0)) {
         return false;
     }
     match scan.segment.codes.compute_trailing_energy_ratio(scan.scanner.query()) {
         Some(ratio) => ratio >= parameters.min_sign_scan_energy_ratio,
-        None => alignment.is_some_and(|alignment| {
-            correct_alignment(alignment, selectivity) < parameters.max_sign_scan_alignment
-        }),
+        // Too few rows match for a bound, so the coordinator adds many entry segments, each of which would measure.
+        None if alignment.is_none() => false,
+        None => scan.selection.filter.is_none() || measure_unfiltered_alignment(scan).is_some_and(is_low),
     }
+}
+
+/// Returns the alignment of the query with all rows of the nearest blocks. A wider scan would yield a slightly higher one.
+fn measure_unfiltered_alignment(scan: &mut SegmentScan) -> Option<f32> {
+    let (segment, parameters) = (scan.segment, &scan.query.parameters);
+    let list_nearest_cells = |table: &CentroidTable, cells: Vec<usize>, count| {
+        let mut measured_cells = Vec::with_capacity(cells.len());
+        table.measure_cells(
+            scan.scanner.query(),
+            cells.into_iter(),
+            |cell| (CellShape::new(cell), compute_routing_distance(cell)),
+            |cell, (shape, distance)| measured_cells.push((cell, shape, distance)),
+        );
+        let indexes = list_smallest(measured_cells.iter().map(|cell| cell.2).enumerate(), count);
+        Vec::from_iter(indexes.into_iter().map(|index| (measured_cells[index].0, measured_cells[index].1)))
+    };
+    let list_blocks = |group: usize| get_offset_range(&segment.group_offsets, group);
+    let groups = list_nearest_cells(&segment.groups, (0..segment.groups.len()).collect(), PROBED_GROUP_COUNT);
+    let blocks = groups.iter().flat_map(|&(group, _)| list_blocks(group)).collect();
+    let blocks = list_nearest_cells(segment.codes.get_centroids(), blocks, PROBED_BLOCK_COUNT);
+    let width = scan.query.steps[0].width;
+    let (mut pool, mut estimates) = (Pool::new(parameters), Vec::new());
+    for (block, block_shape) in blocks {
+        let (_, group_shape) = *groups.iter().find(|&&(group, _)| list_blocks(group).contains(&block))?;
+        let cells = RowCells { block: block_shape, group: group_shape, excess_score: f32::MAX };
+        pool.prune_rows(width);
+        let limit = ScanLimit {
+            squared_distance: pool.max_bound,
+            error_multiple: parameters.candidate_error_multiple,
+        };
+        scan.scanner.scan_blocks(&segment.codes, &[block as u32], limit, |_, _| u64::MAX, &mut estimates);
+        for row in estimates.drain(..) {
+            pool.insert_row(
+                (scan.source, row.row),
+                RowEstimate::new(&row, Default::default(), cells, parameters),
+            );
+        }
+        scan.selection.statistics.scanned_row_count += segment.codes.get_block_rows(block).len() as u64;
+    }
+    compute_alignment(&pool.find_nearest_rows(width))
 }
 
 /// Returns the segments that may match the filter of `query`, or none if they exceed `max_sign_scan_row_count`.

@@ -1,6 +1,7 @@
 //! Queries that are a rare name, which rows of unrelated topics mention. The sign scan finds those rows.
 
 use pagevec_dataset::compute_recall;
+use pagevec_index::build::LayoutOptions;
 use pagevec_index::{RowId, SearchOutput, SearchParameters};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -276,4 +277,65 @@ fn a_filter_keeps_the_sign_scan_without_a_spectrum() {
         unfiltered_count > 0 && 10 * filtered_count >= 9 * unfiltered_count,
         "{filtered_count} queries have a sign scan with a filter, and {unfiltered_count} without"
     );
+}
+
+/// Returns `count` unit vectors of `dimension`, in 200 topics of 24 intrinsic dimensions.
+fn draw_low_rank_vectors(random: &mut StdRng, count: usize, dimension: usize) -> Vec<Vec<f32>> {
+    const INTRINSIC_DIMENSION: usize = 24;
+    let axes = Vec::from_iter((0..INTRINSIC_DIMENSION).map(|_| draw_direction(random, dimension)));
+    let topics = Vec::from_iter((0..200).map(|_| draw_direction(random, INTRINSIC_DIMENSION)));
+    let draw_vector = |_| {
+        let offset = draw_direction(random, INTRINSIC_DIMENSION);
+        let latent = mix_vectors(&[(1.0, &topics[random.random_range(0..topics.len())]), (0.6, &offset)]);
+        let noise = draw_direction(random, dimension);
+        let terms = latent.into_iter().zip(axes.iter().map(Vec::as_slice));
+        mix_vectors(&Vec::from_iter(terms.chain([(0.12, &noise[..])])))
+    };
+    (0..count).map(draw_vector).collect()
+}
+
+fn create_model_with_large_segments(rows: &[Vec<f32>]) -> Model {
+    let mut model = Model::new(Metric::Cosine, rows[0].len());
+    model.layout = LayoutOptions { copy_count: 0, ..Default::default() };
+    model.add_run(0, &rows.concat());
+    model
+}
+
+/// The names give those rows more energy in the trailing components than their blocks have, so their codes underestimate
+/// their distances by many standard errors.
+#[test]
+fn recall_holds_if_half_of_the_matches_mention_a_name() {
+    let mut random = StdRng::seed_from_u64(32);
+    let mut rows = draw_low_rank_vectors(&mut random, 60_060, DIMENSION);
+    let queries = rows.split_off(60_000).concat();
+    for id in (0..rows.len()).filter(|id| id % 1_000 < 5) {
+        rows[id] = mix_vectors(&[(1.0, &rows[id]), (0.9, &draw_direction(&mut random, DIMENSION))]);
+    }
+    let model = create_model_with_large_segments(&rows);
+    let (recall, _) = model.measure_queries(&queries, &create_filtered_request(10));
+    assert!(recall >= 0.97, "the recall is {recall}");
+}
+
+#[test]
+fn without_a_spectrum_the_sign_scan_does_not_depend_on_the_selectivity() {
+    let mut random = StdRng::seed_from_u64(31);
+    let mut rows = draw_low_rank_vectors(&mut random, 200_000 + NAME_COUNT, 128);
+    let ordinary_queries = rows.split_off(200_000).concat();
+    let names = Vec::from_iter((0..NAME_COUNT).map(|_| draw_direction(&mut random, 128)));
+    // Each name has 10 mentions, which match all filters.
+    let mention_ids = (0..rows.len()).filter(|id| id % 1_000 < 10).step_by(5);
+    for (id, name) in mention_ids.zip(names.iter().cycle()) {
+        rows[id] = mix_vectors(&[(1.0, &rows[id]), (0.7, name)]);
+    }
+    let (model, name_queries) = (create_model_with_large_segments(&rows), names.concat());
+    for match_count in [1_000, 100, 30, 20, 10] {
+        let template = create_filtered_request(match_count);
+        let (recall, _) = model.measure_queries(&name_queries, &template);
+        assert!(recall >= 0.98, "name queries have a recall of {recall} with match_count {match_count}");
+        for query in ordinary_queries.chunks(128) {
+            let request = SearchRequest { vector: query.to_vec(), ..template.clone() };
+            let output = model.index.search(request, DEFAULT_EFFORT).unwrap();
+            assert_eq!(output.sign_scan_row_count, 0, "match_count {match_count}");
+        }
+    }
 }
