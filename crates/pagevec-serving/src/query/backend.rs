@@ -272,7 +272,7 @@ impl SearchBackend for Backend<'_> {
 
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         let _stage = enter_stage(Stage::Search);
-        self.reads.artifacts.store.get_environment().compute(work).await
+        self.reads.artifacts.store.get_environment().compute_sequential(work).await
     }
 
     async fn compute_heavy<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -1,5 +1,6 @@
 //! The wall clock, randomness and compute threads of one node.
 
+mod sequential_pool;
 #[cfg(feature = "test-support")]
 mod simulated;
 #[cfg(feature = "test-support")]
@@ -14,6 +15,7 @@ use rand::Rng;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 
+use self::sequential_pool::SequentialPool;
 #[cfg(feature = "test-support")]
 pub use self::{simulated::ProcessState, simulated_cpu::CpuCosts};
 
@@ -27,6 +29,7 @@ pub struct Environment(Arc<Kind>);
 
 enum Kind {
     System {
+        sequential: SequentialPool,
         foreground: ThreadPool,
         heavy: ThreadPool,
         background: ThreadPool,
@@ -36,7 +39,7 @@ enum Kind {
 }
 
 impl Environment {
-    /// Uses the operating system, with three pools of `compute_thread_count` threads. 0 means one per core.
+    /// Uses the operating system, with four pools of `compute_thread_count` threads. 0 means one per core.
     pub fn system(compute_thread_count: usize) -> Self {
         Self::create_pools(compute_thread_count, || ())
     }
@@ -55,14 +58,16 @@ impl Environment {
                 .build()
                 .unwrap_or_else(|error| panic!("cannot start the {name} thread pool: {error}"))
         };
+        let foreground = build_pool("compute", || ());
         Self(Arc::new(Kind::System {
-            foreground: build_pool("compute", || ()),
+            sequential: SequentialPool::new(foreground.current_num_threads()),
+            foreground,
             heavy: build_pool("heavy", set_low_priority),
             background: build_pool("background", set_low_priority),
         }))
     }
 
-    /// Makes each compute thread call `function`, and does not wait for them.
+    /// Makes each compute thread that outlasts an idle period call `function`, and does not wait for them.
     pub fn spawn_on_each_thread(&self, function: fn()) {
         match &*self.0 {
             Kind::System { foreground, heavy, background, .. } => {
@@ -172,7 +177,20 @@ impl Environment {
     /// next [`pagevec_error::unwind_if_cancelled`].
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         match &*self.0 {
-            Kind::System { foreground, .. } => run_on_pool(foreground, true, work).await,
+            Kind::System { foreground, .. } => run_on_pool(|job| foreground.spawn(job), true, work).await,
+            #[cfg(feature = "test-support")]
+            Kind::Simulated(simulated) => simulated.cpu.run_work(work).await,
+        }
+    }
+
+    /// Like [`Self::compute`], for the steps of ordinary queries. It takes less CPU time per call, but `work` must use no
+    /// parallel iterator.
+    pub async fn compute_sequential<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match &*self.0 {
+            Kind::System { sequential, .. } => run_on_pool(|job| sequential.spawn_job(job), true, work).await,
             #[cfg(feature = "test-support")]
             Kind::Simulated(simulated) => simulated.cpu.run_work(work).await,
         }
@@ -183,7 +201,7 @@ impl Environment {
     pub async fn compute_heavy<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.count_event_if(true, "computation on the heavy pool");
         match &*self.0 {
-            Kind::System { heavy, .. } => run_on_pool(heavy, true, work).await,
+            Kind::System { heavy, .. } => run_on_pool(|job| heavy.spawn(job), true, work).await,
             #[cfg(feature = "test-support")]
             Kind::Simulated(simulated) => simulated.cpu.run_work(work).await,
         }
@@ -195,7 +213,7 @@ impl Environment {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         match &*self.0 {
-            Kind::System { background, .. } => run_on_pool(background, false, work).await,
+            Kind::System { background, .. } => run_on_pool(|job| background.spawn(job), false, work).await,
             #[cfg(feature = "test-support")]
             Kind::Simulated(simulated) => simulated.cpu.run_work(work).await,
         }
@@ -244,9 +262,9 @@ impl Drop for CancelOnDrop {
     }
 }
 
-/// Runs `work` on `pool`. A panic continues in the calling task, because rayon would abort the process.
+/// Passes `work` to `spawn_job`. A panic continues in the calling task, because rayon would abort the process.
 async fn run_on_pool<T: Send + 'static>(
-    pool: &ThreadPool,
+    spawn_job: impl FnOnce(Box<dyn FnOnce() + Send>),
     is_cancellable: bool,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
@@ -254,11 +272,11 @@ async fn run_on_pool<T: Send + 'static>(
     let _guard = is_cancellable.then(|| CancelOnDrop(flag.clone()));
     let work = move || flag.run_cancellable(work);
     let (sender, receiver) = tokio::sync::oneshot::channel();
-    pool.spawn(move || {
+    spawn_job(Box::new(move || {
         if !sender.is_closed() {
             let _ = sender.send(catch_unwind(AssertUnwindSafe(work)));
         }
-    });
+    }));
     receiver.await.expect("the pool runs every job").unwrap_or_else(|panic| resume_unwind(panic))
 }
 
@@ -306,6 +324,29 @@ mod tests {
         drop(drop_sender);
         environment.compute_heavy(pagevec_error::unwind_if_cancelled).await;
         assert_eq!(cached_result.get(), None);
+    }
+
+    #[tokio::test]
+    async fn sequential_pool_runs_live_jobs_in_order_on_its_threads() {
+        let environment = Environment::system(1);
+        let (start_sender, start_receiver) = std::sync::mpsc::channel::<()>();
+        let (index_sender, index_receiver) = std::sync::mpsc::channel();
+        let create_job = |index| {
+            let index_sender = index_sender.clone();
+            environment
+                .compute_sequential(move || index_sender.send(index).map(|()| std::thread::current().id()))
+        };
+        let mut first = Box::pin(environment.compute_sequential(move || start_receiver.recv()));
+        let mut jobs = Vec::from_iter((0..3).map(|index| Box::pin(create_job(index))));
+        assert!(futures::poll!(&mut first).is_pending());
+        for job in &mut jobs {
+            assert!(futures::poll!(job).is_pending());
+        }
+        drop(jobs.remove(1));
+        drop(start_sender);
+        let thread_ids = futures::future::try_join_all(jobs).await.unwrap();
+        assert_eq!(Vec::from_iter(index_receiver.try_iter()), [0, 2]);
+        assert!(thread_ids[0] == thread_ids[1] && thread_ids[0] != std::thread::current().id());
     }
 
     #[tokio::test]
