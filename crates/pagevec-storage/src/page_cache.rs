@@ -50,7 +50,7 @@ pub struct PageCache<K>(Arc<Mutex<State<K>>>);
 
 struct State<K> {
     pages: FxHashMap<K, Page>,
-    /// The keys of `pages`, next victim first.
+    /// The keys of `pages` by [`Page::rank`]. A hit does not move its page, so [`State::find_victim`] does.
     eviction_order: BTreeMap<Rank, K>,
     /// Each yields the page or the error.
     loads: SingleFlight<K, Result<AnyValue, AnyValue>>,
@@ -61,13 +61,15 @@ struct State<K> {
     max_transient_bytes: u64,
 }
 
-/// The retention, and the value of `access_count` at the last access.
+/// The retention, and the value of `access_count` at some access.
 type Rank = (Retention, u64);
 
 struct Page {
     value: AnyValue,
     byte_count: u64,
     rank: Rank,
+    /// The value of `access_count` at the last access.
+    last_access: u64,
 }
 
 impl<K: Clone + Eq + Hash + Send + 'static> PageCache<K> {
@@ -179,7 +181,7 @@ impl<K: Clone + Eq + Hash + Send + 'static> PageCache<K> {
         if let Some(load_retention) = state.load_retentions.get_mut(key) {
             *load_retention = retention;
         }
-        state.update_rank(key, |(_, last_access)| (retention, last_access)).is_some()
+        state.update_rank(key, retention).is_some()
     }
 
     /// Removes a cached page. Existing references to it stay valid.
@@ -225,18 +227,36 @@ fn downcast_page<T: Any + Send + Sync>(value: AnyValue) -> Arc<T> {
 impl<K: Clone + Eq + Hash> State<K> {
     fn touch_page(&mut self, key: &K, min_retention: Retention) -> Option<AnyValue> {
         self.access_count += 1;
-        let access_count = self.access_count;
-        self.update_rank(key, |(retention, _)| (retention.max(min_retention), access_count)).cloned()
+        let page = self.pages.get_mut(key)?;
+        page.last_access = self.access_count;
+        let value = page.value.clone();
+        if page.rank.0 < min_retention {
+            self.update_rank(key, min_retention);
+        }
+        Some(value)
     }
 
-    fn update_rank(&mut self, key: &K, update: impl FnOnce(Rank) -> Rank) -> Option<&AnyValue> {
+    /// Moves the page to the position of `retention` and its last access. Returns `None` if it is not cached.
+    fn update_rank(&mut self, key: &K, retention: Retention) -> Option<()> {
         let page = self.pages.get_mut(key)?;
         let key = self.eviction_order.remove(&page.rank)?;
         self.usage.bytes_by_retention[page.rank.0 as usize] -= page.byte_count;
-        page.rank = update(page.rank);
-        self.usage.bytes_by_retention[page.rank.0 as usize] += page.byte_count;
+        page.rank = (retention, page.last_access);
+        self.usage.bytes_by_retention[retention as usize] += page.byte_count;
         self.eviction_order.insert(page.rank, key);
-        Some(&page.value)
+        Some(())
+    }
+
+    /// Returns the least recently used page of the lowest retention.
+    fn find_victim(&mut self) -> Option<K> {
+        loop {
+            let (&(retention, ranked_access), key) = self.eviction_order.first_key_value()?;
+            let key = key.clone();
+            if self.pages[&key].last_access == ranked_access {
+                return Some(key);
+            }
+            self.update_rank(&key, retention);
+        }
     }
 
     fn insert_page(&mut self, key: K, value: AnyValue, byte_count: u64, retention: Retention) {
@@ -246,7 +266,7 @@ impl<K: Clone + Eq + Hash> State<K> {
             self.usage.page_bytes += byte_count;
             self.usage.bytes_by_retention[retention as usize] += byte_count;
             self.eviction_order.insert(rank, key.clone());
-            self.pages.insert(key, Page { value, byte_count, rank });
+            self.pages.insert(key, Page { value, byte_count, rank, last_access: self.access_count });
         }
     }
 
@@ -269,7 +289,7 @@ impl<K: Clone + Eq + Hash> State<K> {
             return false;
         }
         while self.usage.page_bytes + byte_count > available_bytes
-            && let Some(key) = self.eviction_order.values().next().cloned()
+            && let Some(key) = self.find_victim()
         {
             self.remove_page(&key);
             metrics::counter!("pagevec_page_cache_evictions_total").increment(1);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use pagevec_storage::{PageCache, Retention};
+use pagevec_storage::{Environment, PageCache, Retention};
 use tokio::time::{sleep, timeout};
 
 async fn load_page(cache: &PageCache<u32>, key: u32, retention: Retention) {
@@ -33,6 +33,40 @@ async fn evicts_the_lowest_class_and_then_the_least_recently_used() {
     assert_eq!(cache.get_usage().bytes_by_retention, [20, 10, 0]);
     cache.retain(|key| *key == 3);
     assert_eq!((cache.get_usage().page_bytes, cache.get_usage().page_count), (10, 1));
+}
+
+#[tokio::test]
+async fn eviction_order_equals_that_of_a_list_that_every_access_sorts() {
+    let (cache, environment) = (PageCache::new(60), Environment::simulated(1));
+    // The least recently used page is first.
+    let mut expected_pages: Vec<(u32, Retention)> = Vec::new();
+    for _ in 0..5000 {
+        let key = (environment.draw_u64() % 10) as u32;
+        let retention = [Retention::Transient, Retention::Secondary][environment.draw_u64() as usize % 2];
+        let index = expected_pages.iter().position(|page| page.0 == key);
+        match (index, environment.draw_u64() % 3) {
+            (Some(index), 0) => {
+                cache.set_retention(&key, retention);
+                expected_pages[index].1 = retention;
+            }
+            (Some(index), _) => {
+                load_page(&cache, key, retention).await;
+                let (_, old_retention) = expected_pages.remove(index);
+                expected_pages.push((key, retention.max(old_retention)));
+            }
+            (None, _) => {
+                load_page(&cache, key, retention).await;
+                expected_pages.push((key, retention));
+                if expected_pages.len() > 6 {
+                    let victim_index = (0..7).min_by_key(|&index| expected_pages[index].1).unwrap();
+                    expected_pages.remove(victim_index);
+                }
+            }
+        }
+        let mut expected_keys = Vec::from_iter(expected_pages.iter().map(|page| page.0));
+        expected_keys.sort_unstable();
+        assert_eq!(list_cached_keys(&cache), expected_keys);
+    }
 }
 
 #[tokio::test]
