@@ -11,7 +11,8 @@ pub struct TaskScope {
 
 impl TaskScope {
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let stopped = self.stopped.clone();
+        // The block below would hold the task twice.
+        let (stopped, task) = (self.stopped.clone(), Box::pin(task));
         tokio::spawn(self.environment.bind_task(async move {
             tokio::select! {
                 biased;

@@ -8,12 +8,13 @@ use pagevec_storage::send_with_fallback;
 
 /// Returns the first success of `primary` and `fallback`, or the last error. `fallback` starts when
 /// `primary` fails or has taken `delay`. A lost head is final, because another node may know fewer versions.
-pub async fn race_with_fallback<T>(
-    primary: impl Future<Output = Result<T>> + Send,
+pub fn race_with_fallback<'a, T: 'a>(
+    primary: impl Future<Output = Result<T>> + Send + 'a,
     delay: Duration,
-    fallback: impl Future<Output = Result<T>> + Send,
-) -> Result<T> {
+    fallback: impl Future<Output = Result<T>> + Send + 'a,
+) -> impl Future<Output = Result<T>> + 'a {
     let is_final =
         |result: &Result<T>| !result.as_ref().is_err_and(|error| error.code != ErrorCode::HeadLost);
-    send_with_fallback(primary.boxed(), delay, fallback, is_final).await
+    // Each async function that takes a future by value holds it twice, and races are nested.
+    send_with_fallback(primary.boxed(), delay, fallback.boxed(), is_final)
 }

@@ -67,7 +67,7 @@ impl<T: Clone + Send + Sync + 'static, const MAX_CONCURRENT_READS: usize> FreshR
                     ReadDelay::AfterPreviousStart(delay) => schedule.last_start.map(|start| start + delay),
                     ReadDelay::AfterFirstCall(delay) => Some(Instant::now() + delay),
                 };
-                cluster.spawn(self.clone().run_read(start, create_read()));
+                cluster.spawn(self.clone().run_read(start, Box::pin(create_read())));
             }
             let required_number = schedule.next_sequence_number;
             schedule.callers.entry(required_number).or_default().clone().notified_owned()
