@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use axum::extract::rejection::RawPathParamsRejection;
-use axum::extract::{RawPathParams, Request, State};
+use axum::extract::{RawPathParams, Request};
 use axum::http::HeaderValue;
 use axum::http::header::AUTHORIZATION;
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use pagevec_node::{ErrorCode, Scope};
 use tokio::sync::watch;
@@ -91,16 +90,16 @@ impl Authorization {
 }
 
 /// Adds the client's [`Principal`] and the [`Authorization`] to the extensions of the request, and the scope of its
-/// `{namespace}`.
-pub(super) async fn authorize_request(
-    State((state, policy)): State<(ApiState, AccessPolicy)>,
+/// `{namespace}`. Returns that principal.
+pub(super) fn authorize_request(
+    state: &ApiState,
+    policy: AccessPolicy,
     parameters: Result<RawPathParams, RawPathParamsRejection>,
-    mut request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
+    request: &mut Request,
+) -> Result<Arc<Principal>, ApiError> {
     let mut keys = state.keys.clone();
     let principal = keys.borrow_and_update().authenticate_request(request.headers())?;
-    let audit_subject = AuditSubject::from_request(&request);
+    let audit_subject = AuditSubject::from_request(request);
     audit_subject.principal.get_or_init(|| principal.clone());
     principal.check_expiry()?;
     let parameters = parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
@@ -112,17 +111,16 @@ pub(super) async fn authorize_request(
     if let Some(scope) = policy.authorize_route(&principal, namespace)? {
         request.extensions_mut().insert(scope);
     }
-    let has_filter = principal.row_filter.is_some();
     request.extensions_mut().insert(principal.clone());
     let (namespace, header) = (namespace.map(str::to_owned), request.headers().get(AUTHORIZATION).cloned());
-    let authorization = Authorization { policy, namespace, header, keys, principal, audit_subject };
+    let authorization =
+        Authorization { policy, namespace, header, keys, principal: principal.clone(), audit_subject };
     request.extensions_mut().insert(Arc::new(authorization));
-    let response = next.run(request).await;
-    Ok(if has_filter { withhold_error_details(response) } else { response })
+    Ok(principal)
 }
 
 /// Replaces a message that can describe stored data, such as the sizes and the number of runs. The log keeps it.
-fn withhold_error_details(response: Response) -> Response {
+pub(super) fn withhold_error_details(response: Response) -> Response {
     use ErrorCode::{InvalidInput, NamespaceNotFound, SnapshotNotFound};
     let (parts, body) = response.into_parts();
     let Some(ApiError { code: code @ Code::Node(node_code), .. }) = parts.extensions.get() else {

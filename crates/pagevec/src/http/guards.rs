@@ -1,4 +1,4 @@
-//! Middleware that refuses a request before its route sees it.
+//! Checks that refuse a request before its route sees it.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -25,7 +25,7 @@ const SDK_OVERLOAD_PARAMETER: &str = "stainless_overload";
 const EMPTY_BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Refuses URL parameters and a body that the route would ignore, such as `?dry_run=true` on a delete.
-pub async fn refuse_ignored_input(mut request: Request) -> Result<Request, ApiError> {
+pub async fn refuse_ignored_input(request: &mut Request) -> Result<(), ApiError> {
     let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
     if !ROUTES_WITH_PARAMETERS.contains(&route) {
         let parameters = Query::<Vec<(String, String)>>::try_from_uri(request.uri())
@@ -39,18 +39,18 @@ pub async fn refuse_ignored_input(mut request: Request) -> Result<Request, ApiEr
     let hint = match *request.method() {
         Method::GET | Method::HEAD => "",
         Method::DELETE => "; to delete rows, POST deletes or delete_by_filter to /v2/namespaces/{namespace}",
-        _ => return Ok(request),
+        _ => return Ok(()),
     };
     let body = std::mem::replace(request.body_mut(), Body::empty());
     match tokio::time::timeout(EMPTY_BODY_TIMEOUT, to_bytes(body, 0)).await {
-        Ok(Ok(_)) => Ok(request),
+        Ok(Ok(_)) => Ok(()),
         _ => Err(ApiError::unsupported(format!("a {} request must have no body{hint}", request.method()))),
     }
 }
 
 /// Protects a node without API keys from DNS rebinding: a web page whose host name resolves to the loopback
 /// address sends no `Origin` header with a GET, but cannot change its `Host` header.
-pub async fn refuse_foreign_host(request: Request) -> Result<Request, ApiError> {
+pub fn refuse_foreign_host(request: &Request) -> Result<(), ApiError> {
     if let Some(host) = request.headers().get_all(HOST).iter().find(|host| !is_loopback_host(host)) {
         let message = format!(
             "the Host header is {host:?}, and a node without API keys serves only localhost and loopback \
@@ -58,7 +58,7 @@ pub async fn refuse_foreign_host(request: Request) -> Result<Request, ApiError> 
         );
         return Err(ApiError::new(Code::Forbidden, message));
     }
-    Ok(request)
+    Ok(())
 }
 
 fn is_loopback_host(header: &HeaderValue) -> bool {

@@ -6,7 +6,6 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use axum::extract::{FromRequestParts, MatchedPath, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use pagevec_node::WriteIdentity;
 use serde::de::DeserializeOwned;
@@ -81,6 +80,12 @@ impl FromRequestParts<ApiState> for AttemptHeaders {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
+        Self::from_parts(parts, state)
+    }
+}
+
+impl AttemptHeaders {
+    fn from_parts(parts: &Parts, state: &ApiState) -> Result<Self, ApiError> {
         let get_header = |name| parts.headers.get(name).map(HeaderValue::as_bytes);
         let key_count = parts.headers.get_all("idempotency-key").iter().count();
         if key_count > 1 {
@@ -118,23 +123,22 @@ impl FromRequestParts<ApiState> for AttemptHeaders {
     }
 }
 
-/// Middleware for the SDKs' marked retries of mutating requests. An SDK raises only the error of its last attempt, so
-/// that error must not deny the effect of an earlier one, which can also commit later.
-pub async fn report_failed_retry(
-    attempt: Result<AttemptHeaders, ApiError>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let method = request.method();
+/// Returns whether the mutating `request` may be the retry of an SDK.
+pub(super) fn is_retried_mutation(state: &ApiState, request: &mut Request) -> bool {
+    let (parts, body) = std::mem::take(request).into_parts();
     // The transport of the asynchronous Python SDK repeats a `DELETE` by itself, without the mark.
-    let may_lack_mark = method == Method::DELETE
-        && request.headers().get("x-stainless-async").is_some_and(|value| value != "false");
-    let is_retried_mutation = attempt.is_ok_and(|attempt| attempt.identity.is_retry || may_lack_mark);
-    let response = next.run(request).await;
+    let may_lack_mark = parts.method == Method::DELETE
+        && parts.headers.get("x-stainless-async").is_some_and(|value| value != "false");
+    let attempt = AttemptHeaders::from_parts(&parts, state);
+    *request = Request::from_parts(parts, body);
+    attempt.is_ok_and(|attempt| attempt.identity.is_retry || may_lack_mark)
+}
+
+/// Adapts the `response` to a retried mutation. An SDK raises only the error of its last attempt, so that error must not
+/// deny the effect of an earlier one, which can also commit later.
+pub(super) fn report_failed_retry(response: Response) -> Response {
     match response.extensions().get::<ApiError>() {
-        Some(error) if is_retried_mutation && error.is_specific_to_attempt() => {
-            error.clone().into_unknown_outcome().into_response()
-        }
+        Some(error) if error.is_specific_to_attempt() => error.clone().into_unknown_outcome().into_response(),
         _ => response,
     }
 }

@@ -1,21 +1,19 @@
 //! The stage histograms of queries, and the slow-query log.
 
-use std::pin::pin;
 use std::time::Duration;
 
-use axum::extract::{Request, State};
-use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
+use futures::FutureExt;
 use metrics::Histogram;
 use pagevec_node::{Stage, StageDurations, get_stage_durations, measure_stages};
 use scopeguard::ScopeGuard;
 
-use super::ApiState;
+use super::ApiError;
 use super::log_limiter::LogLimiter;
 use super::telemetry::CLIENT_CLOSED_STATUS;
 use crate::wire::convert_to_milliseconds;
 
-/// The state of [`observe_query`].
+/// The state of [`Self::observe_query`].
 pub struct QueryObserver {
     slow_query_threshold: Duration,
     log_limiter: LogLimiter,
@@ -45,26 +43,28 @@ impl QueryObserver {
             );
         }
     }
-}
 
-/// Middleware that measures the stages of a query.
-pub async fn observe_query(State(state): State<ApiState>, request: Request, next: Next) -> Response {
-    let observer = &state.query_observer;
-    let (response, durations) = measure_stages(async {
-        let query = pin!(next.run(request));
-        // It is dropped before `query`, whose stage therefore gets the time since the last poll.
-        let cancellation =
-            scopeguard::guard((), |()| observer.log_if_slow(CLIENT_CLOSED_STATUS, get_stage_durations()));
-        let response = query.await;
-        ScopeGuard::into_inner(cancellation);
-        response
-    })
-    .await;
-    if response.status().is_success() {
-        for (histogram, duration) in observer.stage_histograms.iter().zip(durations) {
-            histogram.record(duration);
+    /// Runs `query`, and measures its stages.
+    pub async fn observe_query(
+        &self,
+        query: impl Future<Output = Result<Response, ApiError>> + Unpin,
+    ) -> Response {
+        let (response, durations) = measure_stages(async {
+            let query = query.map(IntoResponse::into_response);
+            // It is dropped before `query`, whose stage therefore gets the time since the last poll.
+            let cancellation =
+                scopeguard::guard((), |()| self.log_if_slow(CLIENT_CLOSED_STATUS, get_stage_durations()));
+            let response = query.await;
+            ScopeGuard::into_inner(cancellation);
+            response
+        })
+        .await;
+        if response.status().is_success() {
+            for (histogram, duration) in self.stage_histograms.iter().zip(durations) {
+                histogram.record(duration);
+            }
         }
+        self.log_if_slow(response.status().as_u16(), durations);
+        response
     }
-    observer.log_if_slow(response.status().as_u16(), durations);
-    response
 }

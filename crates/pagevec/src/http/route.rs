@@ -1,15 +1,18 @@
 //! An entry of the route table, and the order of its middleware.
 
+use axum::extract::rejection::RawPathParamsRejection;
+use axum::extract::{RawPathParams, Request, State};
 use axum::handler::Handler;
-use axum::middleware;
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, MethodRouter, on};
 
-use super::ApiState;
 use super::actions::Action;
 use super::audit::{AuditPolicy, admit_audited_request, audit_request};
-use super::authorization::{AccessPolicy, authorize_request};
+use super::authorization::{AccessPolicy, authorize_request, withhold_error_details};
 use super::guards::{refuse_foreign_host, refuse_ignored_input};
-use super::idempotency::report_failed_retry;
+use super::idempotency::{is_retried_mutation, report_failed_retry};
+use super::{ApiError, ApiState};
 
 /// One method of one path. A key needs one of the route's actions, and must cover the `{namespace}` of the path. If the
 /// path has none, it must cover all namespaces. A key with `filters` is refused.
@@ -23,6 +26,8 @@ pub struct Route {
 struct Policy {
     access: AccessPolicy,
     is_public: bool,
+    /// Set if the node has started without API keys.
+    requires_loopback_host: bool,
     audit: AuditPolicy,
 }
 
@@ -78,26 +83,54 @@ impl Route {
         self
     }
 
-    /// Returns the handler within its middleware. The last layer sees a request first.
+    /// Returns the handler within its middleware.
     pub(super) fn into_method_router(self, state: &ApiState) -> MethodRouter<ApiState> {
-        let Self { mut handler, policy, .. } = self;
-        if policy.audit.get_operation().is_some() {
-            handler =
-                handler.route_layer(middleware::map_request_with_state(state.clone(), admit_audited_request));
-        }
-        handler = handler.route_layer(middleware::map_request(refuse_ignored_input));
-        if !policy.is_public {
-            handler = handler.route_layer(middleware::from_fn_with_state(
-                (state.clone(), policy.access),
-                authorize_request,
-            ));
-        }
-        if state.keys.borrow().is_empty() {
-            handler = handler.route_layer(middleware::map_request(refuse_foreign_host));
-        }
-        if matches!(policy.audit, AuditPolicy::Change(_)) {
-            handler = handler.route_layer(middleware::from_fn_with_state(state.clone(), report_failed_retry));
-        }
-        handler.route_layer(middleware::from_fn_with_state((state.clone(), policy.audit), audit_request))
+        let policy = Policy { requires_loopback_host: state.keys.borrow().is_empty(), ..self.policy };
+        self.handler.route_layer(middleware::from_fn_with_state((state.clone(), policy), apply_policy))
     }
+}
+
+/// One middleware has all steps, because each layer adds allocations to every request, and calls to every poll.
+async fn apply_policy(
+    State((state, policy)): State<(ApiState, Policy)>,
+    audited_parameters: Result<RawPathParams, RawPathParamsRejection>,
+    parameters: Result<RawPathParams, RawPathParamsRejection>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let state = &state;
+    let serve_request = |mut request| async move {
+        let is_retry =
+            matches!(policy.audit, AuditPolicy::Change(_)) && is_retried_mutation(state, &mut request);
+        let response =
+            serve_authorized_request(state, policy, parameters, request, next).await.into_response();
+        if is_retry { report_failed_retry(response) } else { response }
+    };
+    audit_request(state, policy.audit, audited_parameters.ok(), request, serve_request).await
+}
+
+async fn serve_authorized_request(
+    state: &ApiState,
+    policy: Policy,
+    parameters: Result<RawPathParams, RawPathParamsRejection>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    if policy.requires_loopback_host {
+        refuse_foreign_host(&request)?;
+    }
+    let has_row_filter = !policy.is_public
+        && authorize_request(state, policy.access, parameters, &mut request)?.row_filter.is_some();
+    let admission = async {
+        refuse_ignored_input(&mut request).await?;
+        match policy.audit.get_operation() {
+            Some(_) => admit_audited_request(state, &mut request).await,
+            None => Ok(()),
+        }
+    };
+    let response = match admission.await {
+        Ok(()) => next.run(request).await,
+        Err(error) => error.into_response(),
+    };
+    Ok(if has_row_filter { withhold_error_details(response) } else { response })
 }

@@ -9,10 +9,8 @@ mod query_body;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use axum::extract::rejection::RawPathParamsRejection;
-use axum::extract::{RawPathParams, Request, State};
+use axum::extract::{RawPathParams, Request};
 use axum::http::Method;
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use pagevec_node::WriteOutcome;
 use serde::Serialize;
@@ -146,12 +144,13 @@ impl AuditDetails {
     }
 }
 
-/// The outermost middleware of a route.
-pub(super) async fn audit_request(
-    State((state, policy)): State<(ApiState, AuditPolicy)>,
-    parameters: Result<RawPathParams, RawPathParamsRejection>,
+/// Passes `request` to `serve_request`, and records its outcome.
+pub(super) async fn audit_request<F: Future<Output = Response>>(
+    state: &ApiState,
+    policy: AuditPolicy,
+    parameters: Option<RawPathParams>,
     mut request: Request,
-    next: Next,
+    serve_request: impl FnOnce(Request) -> F,
 ) -> Response {
     let summary = RequestSummary {
         policy,
@@ -161,7 +160,7 @@ pub(super) async fn audit_request(
         user: request.headers().get("x-forwarded-user").cloned(),
         method: request.method().clone(),
         uri: request.uri().clone(),
-        parameters: parameters.ok(),
+        parameters,
     };
     let subject = Arc::new(AuditSubject {
         log: state.audit_log.clone(),
@@ -177,7 +176,7 @@ pub(super) async fn audit_request(
     // A client cannot avoid the record by closing its connection.
     let event = AuditEvent::new(&subject, Some(CLIENT_CLOSED_STATUS));
     let event = scopeguard::guard(event, |event| drop(event.emit_event()));
-    let mut response = next.run(request).await;
+    let mut response = serve_request(request).await;
     let event = AuditEvent {
         status: Some(response.status().as_u16()),
         code: response.extensions().get::<ApiError>().map(|error| error.code),
@@ -193,18 +192,15 @@ pub(super) async fn audit_request(
     }
 }
 
-/// The innermost middleware of an audited route. It refuses the request while the audit log is unavailable.
-pub(super) async fn admit_audited_request(
-    State(state): State<ApiState>,
-    request: Request,
-) -> Result<Request, ApiError> {
+/// The last check of an audited route. It refuses the request while the audit log is unavailable.
+pub(super) async fn admit_audited_request(state: &ApiState, request: &mut Request) -> Result<(), ApiError> {
     if let Some(log) = &state.audit_log {
         log.wait_for_capacity().await?;
     }
-    AuditSubject::from_request(&request).admission.get_or_init(|| ());
+    AuditSubject::from_request(request).admission.get_or_init(|| ());
     // The other audited methods have a body, after which their operation begins.
     if matches!(*request.method(), Method::GET | Method::HEAD | Method::DELETE) {
-        Authorization::from_request(&request)?.begin_operation().await?;
+        Authorization::from_request(request)?.begin_operation().await?;
     }
-    Ok(request)
+    Ok(())
 }

@@ -7,26 +7,23 @@ mod query;
 mod retention;
 mod write;
 
-use axum::handler::Handler;
 use axum::http::{Method, Uri};
 use axum::{Router, middleware};
 
 pub(super) use self::namespaces::widen_recall;
 use super::Action::*;
-use super::query_observer::observe_query;
 use super::telemetry::observe_request;
 use super::{ApiError, ApiState, Code, Route};
 
 #[rustfmt::skip]
-fn list_routes(state: &ApiState) -> Vec<Route> {
-    let query_namespace = query::query_namespace.layer(middleware::from_fn_with_state(state.clone(), observe_query));
+fn list_routes() -> Vec<Route> {
     vec![
         // The handler checks the actions that the body needs.
         Route::post("/v2/namespaces/{namespace}", &[Upsert, Patch, Delete, Schema, Import], write::write_rows)
             .audit_change("write"),
         Route::delete("/v2/namespaces/{namespace}", &[DeleteNamespace], retention::delete_namespace)
             .audit_change("delete_namespace"),
-        Route::post("/v2/namespaces/{namespace}/query", &[Query], query_namespace)
+        Route::post("/v2/namespaces/{namespace}/query", &[Query], query::query_namespace)
             .allow_filtered_keys().audit_read("query"),
         Route::get("/v2/namespaces/{namespace}/metadata", &[Metadata, Import], namespaces::get_metadata),
         Route::get("/v1/namespaces", &[Metadata], namespaces::list_namespaces).allow_prefixed_keys().allow_filtered_keys(),
@@ -60,7 +57,7 @@ fn list_routes(state: &ApiState) -> Vec<Route> {
 
 /// Returns the router of a node.
 pub fn create_router(state: ApiState) -> Router {
-    let routes = list_routes(&state).into_iter().chain(crate::bulk::list_routes());
+    let routes = list_routes().into_iter().chain(crate::bulk::list_routes());
     routes
         .fold(Router::new(), |router, route| router.route(route.path, route.into_method_router(&state)))
         .fallback(refuse_route)

@@ -13,6 +13,7 @@ use pagevec_node::{
 };
 use serde::Serialize;
 
+use crate::http::principal::Principal;
 use crate::http::response::ResponseEncoder;
 use crate::http::result_memory::QueryResources;
 use crate::http::row_filter::RowFilter;
@@ -31,6 +32,15 @@ pub async fn query_namespace(
     State(state): State<ApiState>,
     Authorized(scope): Authorized,
     Authenticated(principal): Authenticated,
+    request: Request,
+) -> Response {
+    state.query_observer.observe_query(pin!(serve_query(&state, scope, &principal, request))).await
+}
+
+async fn serve_query(
+    state: &ApiState,
+    scope: Scope,
+    principal: &Principal,
     request: Request,
 ) -> Result<Response, ApiError> {
     let start_time = Instant::now();
@@ -58,9 +68,9 @@ pub async fn query_namespace(
             permit.check_store_access()?;
         }
         let (scope, filter_bytes) =
-            prepare_row_filter(&state, scope, principal.row_filter.as_ref(), &query).await?;
+            prepare_row_filter(state, scope, principal.row_filter.as_ref(), &query).await?;
         answer_query(
-            &state,
+            state,
             &scope,
             query,
             permit,
