@@ -11,7 +11,7 @@ use crate::{FormatError, LogEntry, LogView};
 
 /// What stays the same during one run of a search.
 pub(super) struct Context<'a, B> {
-    pub index: &'a IndexView,
+    pub index: &'a Arc<IndexView>,
     pub log: &'a LogView,
     /// Its filter has moved to `query`.
     pub request: &'a SearchRequest,

@@ -44,16 +44,16 @@ impl RunGraph {
 }
 
 /// Measures the centroids of runs for one query.
-pub(super) struct RunQuery<'a> {
-    index: &'a IndexView,
-    pub queries: TopQueries<'a>,
+pub(super) struct RunQuery {
+    index: Arc<IndexView>,
+    pub queries: TopQueries,
     /// Each measured run, with the squared distance of its centroid.
     pub distances: Vec<(u32, f32)>,
     /// A buffer for entries of [`LoadedGraph::cells`].
     cells: Vec<(u32, u32)>,
 }
 
-impl GraphQuery for RunQuery<'_> {
+impl GraphQuery for RunQuery {
     #[inline]
     fn get_edges(&self, node: u32, layer: usize) -> &[u32] {
         self.index.graph.loaded.get_edges(node, layer)
@@ -99,18 +99,18 @@ fn compute_distances(cell: CellDistance) -> (f32, f32) {
 }
 
 /// The state of one query in the graph.
-pub(super) struct NearestRuns<'a> {
-    pub query: RunQuery<'a>,
+pub(super) struct NearestRuns {
+    pub query: RunQuery,
     frontier: Frontier,
     /// The largest routing distance of a run that was taken.
     max_taken_distance: f32,
 }
 
-impl<'a> NearestRuns<'a> {
+impl NearestRuns {
     /// Descends to layer 0 with a beam of `width` nodes, since a query between several topics needs an entry node in each.
-    pub fn new(index: &'a IndexView, queries: TopQueries<'a>, width: usize) -> Self {
+    pub fn new(index: &Arc<IndexView>, queries: TopQueries, width: usize) -> Self {
         let RunGraph { loaded, node_runs } = &index.graph;
-        let mut query = RunQuery { index, queries, distances: Vec::new(), cells: Vec::new() };
+        let mut query = RunQuery { index: index.clone(), queries, distances: Vec::new(), cells: Vec::new() };
         let mut frontier = Frontier::new(node_runs.len());
         frontier.add_nodes(&mut query, loaded.entry_node);
         for layer in (1..loaded.entry_node.map_or(0, |node| loaded.nodes[node as usize].1.len())).rev() {
@@ -129,7 +129,6 @@ impl<'a> NearestRuns<'a> {
 
     /// Returns the next `count` runs, nearest first, or all that remain.
     pub fn take_runs(&mut self, count: usize) -> Vec<u32> {
-        let node_runs = &self.query.index.graph.node_runs;
         let mut nearest = self.frontier.take_nearest(&mut self.query, 0, count, DISTANCE_FACTOR);
         if nearest.len() < count {
             // Pruning does not guarantee a path to every node.
@@ -138,6 +137,7 @@ impl<'a> NearestRuns<'a> {
         }
         self.max_taken_distance =
             nearest.iter().map(|node| node.get_distance()).fold(self.max_taken_distance, f32::max);
+        let node_runs = &self.query.index.graph.node_runs;
         nearest.into_iter().filter_map(|node| node_runs[node.get_index() as usize]).collect()
     }
 }

@@ -87,10 +87,10 @@ impl RotatedQueries {
 }
 
 /// The query for the centroids of run tops: per basis, its projection and the quantized form for the zero origin.
-pub(super) struct TopQueries<'a>(Vec<(Option<BasisId>, Cow<'a, RotatedQuery>, QuantizedQuery)>);
+pub(super) struct TopQueries(Vec<(Option<BasisId>, RotatedQuery, QuantizedQuery)>);
 
-impl<'a> TopQueries<'a> {
-    pub fn new(index: &IndexView, queries: &'a RotatedQueries) -> Result<Self, FormatError> {
+impl TopQueries {
+    pub fn new(index: &IndexView, queries: &RotatedQueries) -> Result<Self, FormatError> {
         let entries = index.representative_runs.iter().map(|run| {
             if run.dimension != index.get_dimension() {
                 let message =
@@ -99,7 +99,7 @@ impl<'a> TopQueries<'a> {
             }
             let rotated = queries.get_query(run.get_basis_id(), &run.page)?;
             let quantized = QuantizedQuery::new(rotated.get_values(), &[], Cpu::detect());
-            Ok((run.get_basis_id(), rotated, quantized))
+            Ok((run.get_basis_id(), rotated.into_owned(), quantized))
         });
         entries.collect::<Result<_, _>>().map(Self)
     }

@@ -5,19 +5,24 @@
 //! Further stages follow only if a filter or deletes have excluded the rows near the query.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use futures::future::join;
 use rustc_hash::FxHashSet;
 
 use super::boost::{compute_exclusion_excess, compute_extra_effort, find_probe_distance, is_truncated};
 use super::context::Context;
 use super::pool::{Pool, RowEstimate};
-use super::protocol::{StepList, StepMode, StepReply, TraversalStep, Work};
+use super::protocol::{StepMode, StepReply, Work};
 use super::remainder::{StepCoverage, StepResult};
-use super::router::{Router, Visit};
+use super::router::{EntryResult, Router, Visit};
 use super::row_selection::SegmentMatches;
 use super::sign_scan::list_sign_scan_segments;
-use super::{ScanQuery, SearchBackend, SearchOutput, SegmentKey};
-use crate::RowId;
+use super::{IndexView, ScanQuery, SearchBackend, SearchOutput, SegmentKey};
+use crate::{FormatError, RowId};
+
+/// Up to this [cost](IndexView::max_routing_cost), all routing takes about a millisecond and stays on the caller's thread.
+const MAX_INLINE_ROUTING_COST: usize = 32_768;
 
 /// What the runs yield in each step of a query.
 #[derive(Debug)]
@@ -35,8 +40,8 @@ impl Traversal {
     ) -> Result<Self, B::Error> {
         let mut traversal =
             Self { steps: vec![StepReply::default(); query.steps.len()], work: Default::default() };
-        let (index, pruner) = (context.index, context.index.create_pruner(query.get_filter()));
         if query.parameters.is_exhaustive {
+            let (index, pruner) = (context.index, context.index.create_pruner(query.get_filter()));
             let may_match = |key: &SegmentKey| {
                 pruner.may_match_segment(&index.get_runs()[key.0 as usize], key.1 as usize)
             };
@@ -44,7 +49,7 @@ impl Traversal {
             let replies = context.run_stage(query, tasks, &mut traversal.work).await?;
             traversal.merge_replies(replies);
         } else {
-            traversal.run_stages(context, Router::new(index, &query.rotated, pruner)?, query.clone()).await?;
+            traversal.run_stages(context, query.clone()).await?;
         }
         Ok(traversal)
     }
@@ -71,7 +76,6 @@ impl Traversal {
     async fn run_stages<B: SearchBackend>(
         &mut self,
         context: &Context<'_, B>,
-        mut router: Router<'_>,
         mut query: ScanQuery,
     ) -> Result<(), B::Error> {
         // The pool has the candidates of the entry segments, which guide the other segments.
@@ -79,9 +83,30 @@ impl Traversal {
         let (mut step, mut pooled_count) = (0, 0);
         let mut sign_scan_segments = Vec::new();
         let mut coverages = Vec::from_iter(self.steps.iter().map(|_| StepCoverage::default()));
+        let (index, first_query, parameters) = (context.index.clone(), query.clone(), query.parameters);
+        let (mut router, visits) = run_routing(context, move || {
+            let mut router = create_router(&index, &first_query)?;
+            let visits = router.choose_entries(0..first_query.steps.len());
+            Ok::<_, FormatError>((router, visits))
+        })
+        .await?;
+        // The followers of a filtered search depend on the selectivity that the entry measures.
+        let expansion = async {
+            if query.filter.is_some() {
+                return router;
+            }
+            run_routing(context, move || {
+                router.expand_for_followers(&parameters);
+                router
+            })
+            .await
+        };
+        let (result, mut router) =
+            join(self.run_visits(context, &query, visits, &mut coverages), expansion).await;
+        result?;
         let mut segment_counts = Vec::new();
         loop {
-            let mut visits = Vec::new();
+            let mut entry_results = Vec::new();
             while let Some((found, scan_step)) = self.steps.get_mut(step).zip(query.steps.get_mut(step)) {
                 found.candidates[pooled_count..]
                     .iter()
@@ -109,20 +134,29 @@ impl Traversal {
                 found.boundary.extra_effort = extra_effort;
                 let rank = statistics.estimate_rank(nearest.width) * statistics.compute_selectivity();
                 let probe_distance = find_probe_distance(&query, step, &nearest);
-                let mut followers =
-                    router.choose_followers(step, rank, extra_effort, probe_distance, &query.parameters);
+                entry_results.push(EntryResult { step, rank, extra_effort, probe_distance });
                 if step == 0 && statistics.needs_sign_scan == Some(true) {
                     sign_scan_segments = list_sign_scan_segments(context.index, &query);
                 }
-                if !sign_scan_segments.is_empty() {
-                    router.add_sign_scans(step, &sign_scan_segments, &mut followers);
-                }
-                visits.extend(followers);
-                segment_counts.push(router.count_expanded_segments());
                 (step, pooled_count) = (step + 1, 0);
             }
-            if visits.is_empty() && step < self.steps.len() {
-                visits = router.choose_entries(step..self.steps.len());
+            let (unbounded_steps, mut visits) = (step..self.steps.len(), Vec::new());
+            if !entry_results.is_empty() || !unbounded_steps.is_empty() {
+                (router, visits, segment_counts, sign_scan_segments) = run_routing(context, move || {
+                    for entry_result in entry_results {
+                        let mut followers = router.choose_followers(entry_result, &parameters);
+                        if !sign_scan_segments.is_empty() {
+                            router.add_sign_scans(entry_result.step, &sign_scan_segments, &mut followers);
+                        }
+                        visits.extend(followers);
+                        segment_counts.push(router.count_expanded_segments());
+                    }
+                    if visits.is_empty() && !unbounded_steps.is_empty() {
+                        visits = router.choose_entries(unbounded_steps);
+                    }
+                    (router, visits, segment_counts, sign_scan_segments)
+                })
+                .await;
             }
             if visits.is_empty() {
                 // The entry segments may have few of the excluded rows.
@@ -140,36 +174,46 @@ impl Traversal {
 
     /// Adds stages while the [remainder](super::remainder) of a step holds too many of its neighbors. `router` had expanded
     /// `segment_counts` after each step that has a bound.
-    async fn search_remainder<'a, B: SearchBackend>(
+    async fn search_remainder<B: SearchBackend>(
         &mut self,
-        context: &Context<'a, B>,
-        mut router: Router<'a>,
-        query: &'a ScanQuery,
+        context: &Context<'_, B>,
+        mut router: Router,
+        query: &ScanQuery,
         mut coverages: Vec<StepCoverage>,
         segment_counts: Vec<usize>,
     ) -> Result<(), B::Error> {
-        let (index, parameters) = (context.index, &query.parameters);
         let mut open_steps = BTreeMap::from_iter(segment_counts.into_iter().enumerate());
         open_steps.retain(|&step, _| query.filter.is_some() || self.steps[step].boundary.is_truncated);
         while let Some((&last_step, _)) = open_steps.last_key_value() {
-            let (stage_query, results) = self.create_further_query(query, last_step, index.get_dimension());
-            open_steps.retain(|&step, &mut segment_count| {
-                router
-                    .estimate_remainder(segment_count, &coverages[step], results[step])
-                    .needs_stage(parameters)
-            });
+            let (stage_query, results) =
+                self.create_further_query(query, last_step, context.index.get_dimension());
+            let (index, query, mut visits) = (context.index.clone(), query.clone(), Vec::new());
+            (router, visits, coverages, open_steps) = run_routing(context, move || {
+                open_steps.retain(|&step, &mut segment_count| {
+                    router
+                        .estimate_remainder(segment_count, &coverages[step], results[step])
+                        .needs_stage(&query.parameters)
+                });
+                if !open_steps.is_empty() {
+                    // The expansions for later steps must not affect earlier ones, so each stage has a new router.
+                    router = create_router(&index, &query)?;
+                }
+                open_steps.retain(|&step, segment_count| {
+                    let previous_count = visits.len();
+                    visits.extend(router.choose_further_visits(
+                        &coverages[step],
+                        results[step],
+                        &query.parameters,
+                    ));
+                    *segment_count = router.count_expanded_segments();
+                    visits.len() > previous_count
+                });
+                Ok::<_, FormatError>((router, visits, coverages, open_steps))
+            })
+            .await?;
             if open_steps.is_empty() {
                 break;
             }
-            // The expansions for later steps must not affect earlier ones, so each stage has a new router.
-            router = Router::new(index, &query.rotated, index.create_pruner(query.get_filter()))?;
-            let mut visits = Vec::new();
-            open_steps.retain(|&step, segment_count| {
-                let previous_count = visits.len();
-                visits.extend(router.choose_further_visits(&coverages[step], results[step], parameters));
-                *segment_count = router.count_expanded_segments();
-                visits.len() > previous_count
-            });
             self.run_visits(context, &stage_query, visits, &mut coverages).await?;
             // A task repeats the candidates of earlier ones on its segment.
             let mut keys = FxHashSet::default();
@@ -209,21 +253,26 @@ impl Traversal {
         (query, results)
     }
 
-    /// Runs one stage of `visits`, whose steps ascend, and records them in the `coverages` of their steps.
+    /// Runs one stage of `visits`, and records them in the `coverages` of their steps.
     async fn run_visits<B: SearchBackend>(
         &mut self,
         context: &Context<'_, B>,
         query: &ScanQuery,
-        visits: Vec<Visit>,
+        mut visits: Vec<Visit>,
         coverages: &mut [StepCoverage],
     ) -> Result<(), B::Error> {
-        let mut steps_by_key = BTreeMap::<SegmentKey, StepList<TraversalStep>>::new();
-        visits.into_iter().for_each(|(key, step)| steps_by_key.entry(key).or_default().push(step));
-        let tasks = steps_by_key.iter().map(|(&key, steps)| (key, Work::Traverse(steps.clone()))).collect();
+        visits.sort_unstable_by_key(|(key, step)| (*key, step.index));
+        let has_same_segment = |left: &Visit, right: &Visit| left.0 == right.0;
+        let create_task =
+            |visits: &[Visit]| (visits[0].0, Work::Traverse(visits.iter().map(|visit| visit.1).collect()));
+        let tasks = visits.chunk_by(has_same_segment).map(create_task).collect();
         let replies = context.run_tasks(query, tasks, &mut self.work).await?;
-        for (reply, steps) in replies.into_iter().zip(steps_by_key.into_values()) {
-            for (position, step) in
-                steps.iter().enumerate().filter(|(_, step)| step.mode != StepMode::SignScan)
+        for (reply, visits) in replies.into_iter().zip(visits.chunk_by(has_same_segment)) {
+            for (position, step) in visits
+                .iter()
+                .map(|visit| &visit.1)
+                .enumerate()
+                .filter(|(_, step)| step.mode != StepMode::SignScan)
             {
                 // A segment without a match reports no step.
                 let statistics = reply.steps.get(position).and_then(|step| step.statistics);
@@ -245,5 +294,20 @@ impl Traversal {
                 .into_iter()
                 .for_each(|statistics| step.statistics.get_or_insert_default().merge(statistics));
         }
+    }
+}
+
+fn create_router(index: &Arc<IndexView>, query: &ScanQuery) -> Result<Router, FormatError> {
+    Router::new(index, &query.rotated, index.create_pruner(query.get_filter()))
+}
+
+/// Runs `work` of the router. In a large index it would delay the other queries of the caller's thread.
+async fn run_routing<B: SearchBackend, T: Send + 'static>(
+    context: &Context<'_, B>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match context.index.max_routing_cost <= MAX_INLINE_ROUTING_COST {
+        true => work(),
+        false => context.backend.compute(work).await,
     }
 }

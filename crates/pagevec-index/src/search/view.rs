@@ -17,6 +17,8 @@ pub(crate) type SegmentKey = (u32, u32);
 
 /// About what a record holds besides its vector: the frame, the edges and the id.
 const RECORD_OVERHEAD_BYTES: u64 = 128;
+/// Besides its groups, a segment costs the router as much as this many group centroids.
+const SEGMENT_ROUTING_COST: usize = 32;
 
 /// The runs of one manifest.
 #[derive(Clone, Debug)]
@@ -35,6 +37,8 @@ pub struct IndexView {
     pub(crate) shard_count: usize,
     /// The mean, over the rows, of the size of their segment.
     pub(super) typical_segment_row_count: f32,
+    /// About the work of a router that expands every segment, in group centroids.
+    pub(super) max_routing_cost: usize,
     /// The smallest positive radius of a group.
     pub(super) min_group_radius: f32,
     row_count: u64,
@@ -66,6 +70,10 @@ impl IndexView {
         let radii =
             runs.iter().flat_map(|(run, _)| (0..run.groups.len()).map(|group| run.groups.get_radius(group)));
         let min_group_radius = radii.filter(|&radius| radius > 0.0).fold(f32::INFINITY, f32::min);
+        let max_routing_cost = runs
+            .iter()
+            .map(|(run, _)| run.groups.len() + SEGMENT_ROUTING_COST * run.get_segments().len())
+            .sum();
         let run_ids: Vec<_> = runs.iter().map(|(run, _)| run.get_run_id()).collect();
         Self {
             metric,
@@ -81,6 +89,7 @@ impl IndexView {
             patched_attributes: Default::default(),
             key_hashes: None,
             typical_segment_row_count,
+            max_routing_cost,
             min_group_radius,
             row_count,
             max_exact_bytes: Self::DEFAULT_MAX_EXACT_BYTES,

@@ -1,5 +1,7 @@
 //! Which segments queries visit, and which of them together. It needs only the top layers.
 
+use std::sync::Arc;
+
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rayon::prelude::*;
@@ -38,6 +40,7 @@ impl AccessGraph {
         let sources: Vec<[(SegmentKey, u32); 3]> = (0..MAX_QUERY_COUNT.min(QUERIES_PER_SEGMENT * keys.len()))
             .map(|_| std::array::from_fn(|_| (keys[random.sample(&distribution)], random.random())))
             .collect();
+        let index = &Arc::new(index.clone());
         let samples: Vec<Vec<LikelyVisit>> = (sources.par_iter())
             .map(|groups| list_likely_visits(index, &synthesize_query(index, groups)))
             .collect::<Result<_, _>>()?;

@@ -12,6 +12,7 @@ mod model;
 mod near_duplicates;
 mod noisy_copies;
 mod rare_names;
+mod routing;
 mod run_graph;
 mod selective_filters;
 mod text;

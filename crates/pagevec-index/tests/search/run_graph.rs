@@ -46,10 +46,10 @@ fn update_graph(graph: &[GraphNode], tops: &[Arc<RunTop>]) -> Vec<GraphNode> {
     update_run_graph(graph, &tops.iter().map(Arc::as_ref).collect::<Vec<_>>())
 }
 
-fn create_view(tops: &[Arc<RunTop>], graph: &[GraphNode]) -> IndexView {
+fn create_view(tops: &[Arc<RunTop>], graph: &[GraphNode]) -> Arc<IndexView> {
     let paths: Vec<u16> = (0..tops.len() as u16).collect();
     let runs = tops.iter().cloned().zip(paths.chunks(1)).collect();
-    IndexView::new(Metric::EuclideanSquared, DIMENSION, runs).with_graph(&graph.to_vec().into(), [])
+    IndexView::new(Metric::EuclideanSquared, DIMENSION, runs).with_graph(&graph.to_vec().into(), []).into()
 }
 
 /// Asserts that `graph` leads to the same segments as measuring all `tops`. Returns the mean number of measured runs.
@@ -151,10 +151,13 @@ fn a_descent_does_not_depend_on_the_views_that_were_loaded_before() {
     let tops = [&TOPS[..999], &[create_top(1 << 20, &draw_point(1 << 20), Some(&basis))]].concat();
     let graph = Arc::new(update_graph(&[], &tops));
     let views = [&tops[..], &tops[..500], &tops[500..]].map(|tops| create_view(tops, &graph));
-    let trace_view = |view: &IndexView| trace_descent(view, &draw_point(1 << 20), &[32]).unwrap();
+    let trace_view = |view: &Arc<IndexView>| trace_descent(view, &draw_point(1 << 20), &[32]).unwrap();
     for view in &views {
         for known_view in &views {
-            assert_eq!(trace_view(&view.clone().with_graph(&graph, [known_view])), trace_view(view));
+            assert_eq!(
+                trace_view(&IndexView::clone(view).with_graph(&graph, [&**known_view]).into()),
+                trace_view(view)
+            );
         }
     }
 }
