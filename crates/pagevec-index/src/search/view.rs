@@ -34,7 +34,6 @@ pub struct IndexView {
     pub(super) regions: RegionTree,
     /// The shards of each run's segments. Runs may be missing at the end.
     shards: Vec<RunShards>,
-    pub(crate) shard_count: usize,
     /// The mean, over the rows, of the size of their segment.
     pub(super) typical_segment_row_count: f32,
     /// About the work of a router that expands every segment, in group centroids.
@@ -85,7 +84,6 @@ impl IndexView {
             regions: RegionTree::new(runs.iter().map(|(run, path)| (*path, run.get_row_count()))),
             runs: runs.into_iter().map(|(run, _)| run).collect(),
             shards: Vec::new(),
-            shard_count: 0,
             patched_attributes: Default::default(),
             key_hashes: None,
             typical_segment_row_count,
@@ -122,8 +120,7 @@ impl IndexView {
 
     /// Sets the shards of each run, whose calls the router then counts as a cost.
     pub fn with_shards(self, shards: Vec<RunShards>) -> Self {
-        let max_shard = shards.iter().flat_map(|run| run.iter().flatten()).max();
-        Self { shard_count: max_shard.map_or(0, |&shard| usize::from(shard) + 1), shards, ..self }
+        Self { shards, ..self }
     }
 
     /// Sets the graph that queries descend. They measure every run that `nodes` lacks. If one of `known_views` has the
