@@ -28,6 +28,7 @@ enum NodeState {
 /// The nodes that a search has measured and not yet returned.
 pub(crate) struct Frontier {
     states: Vec<NodeState>,
+    unmeasured_count: usize,
     candidates: BinaryHeap<Reverse<Neighbor>>,
     /// The nodes for the next call of [`GraphQuery::measure_nodes`].
     batch: Vec<u32>,
@@ -37,6 +38,7 @@ impl Frontier {
     pub fn new(node_count: usize) -> Self {
         Self {
             states: vec![NodeState::Unmeasured; node_count],
+            unmeasured_count: node_count,
             candidates: BinaryHeap::new(),
             batch: Vec::new(),
         }
@@ -57,6 +59,9 @@ impl Frontier {
         count: usize,
         distance_factor: f32,
     ) -> Vec<Neighbor> {
+        if self.unmeasured_count == 0 {
+            return std::iter::from_fn(|| self.candidates.pop()).take(count).map(|node| node.0).collect();
+        }
         let (mut nearest, mut farther) = (BinaryHeap::<Neighbor>::new(), Vec::new());
         loop {
             let mut edge_lists = SmallVec::<[&[u32]; EXPANSION_BATCH_SIZE]>::new();
@@ -112,6 +117,7 @@ impl Frontier {
 
     fn measure_batch(&mut self, query: &mut impl GraphQuery) {
         query.measure_nodes(&self.batch, |neighbor| self.candidates.push(Reverse(neighbor)));
+        self.unmeasured_count -= self.batch.len();
         self.batch.clear();
     }
 }

@@ -11,6 +11,8 @@ use crate::run_graph::{Frontier, GraphQuery, LoadedGraph};
 
 /// See [`Frontier::take_nearest`]. It widens the search for queries from which many runs are about equally far.
 const DISTANCE_FACTOR: f32 = 1.06;
+/// Up to this many nodes, a descent would measure most of them, at several times the cost of one pass over all.
+const MAX_FLAT_NODE_COUNT: usize = 512;
 
 /// A graph, matched with the runs of one view. Each run that it lacks gets a node without edges, after the stored ones,
 /// which every query measures.
@@ -112,6 +114,10 @@ impl NearestRuns {
         let RunGraph { loaded, node_runs } = &index.graph;
         let mut query = RunQuery { index: index.clone(), queries, distances: Vec::new(), cells: Vec::new() };
         let mut frontier = Frontier::new(node_runs.len());
+        if node_runs.len() <= MAX_FLAT_NODE_COUNT {
+            frontier.add_nodes(&mut query, 0..node_runs.len() as u32);
+            return Self { query, frontier, max_taken_distance: f32::NEG_INFINITY };
+        }
         frontier.add_nodes(&mut query, loaded.entry_node);
         for layer in (1..loaded.entry_node.map_or(0, |node| loaded.nodes[node as usize].1.len())).rev() {
             frontier.find_nearest(&mut query, layer, width);
