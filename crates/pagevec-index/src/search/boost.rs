@@ -73,8 +73,16 @@ pub(super) fn compute_alignment(nearest: &NearestRows) -> Option<f32> {
 }
 
 /// Returns more than 1 if the nearest rows are excluded over twice as often as the other scanned rows.
-pub(super) fn compute_exclusion_excess(statistics: ScanStatistics, width: usize) -> f32 {
+fn compute_exclusion_excess(statistics: ScanStatistics, width: usize) -> f32 {
     statistics.estimate_rank(width) * statistics.compute_selectivity() / (2 * width) as f32
+}
+
+/// Returns whether the followers of a step have met more excluded rows than the selectivity explains. They count those
+/// within the bound of the entry segments, which holds `match_count` of the rows found: often far more than `width`.
+pub(super) fn has_excess_exclusions(statistics: ScanStatistics, width: usize, match_count: usize) -> bool {
+    let further_excess =
+        match_count.saturating_sub(width) as f32 * (1.0 - statistics.compute_selectivity()) / width as f32;
+    compute_exclusion_excess(statistics, width) > 1.0 + further_excess
 }
 
 /// Near rows in blocks that were barely worth a scan are *late*, and show that the scores are wrong for this query.

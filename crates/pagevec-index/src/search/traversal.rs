@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::future::join;
 use rustc_hash::FxHashSet;
 
-use super::boost::{compute_exclusion_excess, compute_extra_effort, find_probe_distance, is_truncated};
+use super::boost::{compute_extra_effort, find_probe_distance, has_excess_exclusions, is_truncated};
 use super::context::Context;
 use super::pool::{Pool, RowEstimate};
 use super::protocol::{StepMode, StepReply, Work};
@@ -160,11 +160,13 @@ impl Traversal {
             }
             if visits.is_empty() {
                 // The entry segments may have few of the excluded rows.
-                for (found, step) in
-                    self.steps.iter_mut().zip(&query.steps).filter(|(_, step)| step.bound.is_finite())
+                for (index, step) in query.steps.iter().enumerate().filter(|(_, step)| step.bound.is_finite())
                 {
+                    let rows = self.steps[..=index].iter().flat_map(|found| &found.candidates);
+                    let match_count = rows.filter(|row| row.estimate.rank_distance <= step.bound).count();
+                    let found = &mut self.steps[index];
                     found.boundary.is_truncated |=
-                        compute_exclusion_excess(found.statistics.unwrap_or_default(), step.width) > 1.0;
+                        has_excess_exclusions(found.statistics.unwrap_or_default(), step.width, match_count);
                 }
                 return self.search_remainder(context, router, &query, coverages, segment_counts).await;
             }

@@ -86,3 +86,21 @@ fn a_large_index_is_routed_on_compute_threads_also_during_the_entry_task() {
     let filter = Filter::compare("residue", Operator::Lt, 9);
     assert_eq!(list_calls(&large_index, Some(filter), usize::MAX), "compute scan compute scan compute");
 }
+
+/// The entry segment has few of the nearest rows, so its bound holds many matches, and as many excluded rows for each.
+#[test]
+fn an_independent_filter_adds_no_stage_if_the_bound_of_the_entry_is_loose() {
+    let index = create_index(200, 400);
+    // A first stage that visits few of the runs leaves neighbors for a further one.
+    let count_stages = |query: &[f32]| {
+        let filter = Some(Filter::compare("residue", Operator::Lt, 5));
+        let request = SearchRequest { filter, ..create_request(query, 10) };
+        let mut parameters = pagevec_index::SearchParameters::new(&request, DEFAULT_EFFORT);
+        parameters.min_group_density *= 64.0;
+        let mut search = Search::with_parameters(index.get_view().clone(), request, parameters);
+        block_on(search.traverse_runs(index.get_log(), &index)).unwrap().unwrap().work.scan_stages
+    };
+    let stage_counts =
+        Vec::from_iter(draw_uniform(u64::MAX, 40, DIMENSION, 0.0, 1.0).chunks(DIMENSION).map(count_stages));
+    assert!(stage_counts.iter().filter(|&&count| count > 2).count() <= 2, "{stage_counts:?}");
+}
