@@ -38,7 +38,7 @@ fn one_more_row_costs_little_more_and_adds_no_round() {
 }
 
 #[test]
-fn followers_lose_half_of_the_extra_effort_if_they_are_too_many() {
+fn followers_lose_three_quarters_of_the_extra_effort_if_they_are_too_many() {
     let queries = GENERATOR.generate_queries(760..800);
     let count_codes = |max_extra_effort, max_boosted_task_count| {
         let search_query = |query| {
@@ -53,7 +53,7 @@ fn followers_lose_half_of_the_extra_effort_if_they_are_too_many() {
         };
         queries.chunks(DIMENSION).map(search_query).sum::<u64>()
     };
-    let counts = [count_codes(6, usize::MAX), count_codes(12, 0), count_codes(12, usize::MAX)];
+    let counts = [count_codes(3, usize::MAX), count_codes(12, 0), count_codes(12, usize::MAX)];
     assert!(counts[0] <= counts[1] && counts[1] * 10 <= counts[2] * 9, "{counts:?}");
 }
 

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use pagevec_index::build::LayoutOptions;
 use pagevec_index::{
-    Attributes, Extent, FormatError, MemoryIndex, RowBatch, RunOptions, ScanQuery, ScanReply, SearchBackend,
-    SegmentTask, Value,
+    Attributes, EffortBoost, Extent, FormatError, MemoryIndex, RowBatch, RunOptions, ScanQuery, ScanReply,
+    SearchBackend, SearchParameters, SegmentTask, Value,
 };
 
 use super::model::draw_uniform;
@@ -39,7 +39,14 @@ fn create_index(run_count: u64, row_count: u64) -> MemoryIndex {
 struct RecordingBackend<'a> {
     index: &'a MemoryIndex,
     calls: Mutex<Vec<&'static str>>,
+    last_tasks: Mutex<Vec<SegmentTask>>,
     max_scan_reply_count: usize,
+}
+
+impl<'a> RecordingBackend<'a> {
+    fn new(index: &'a MemoryIndex, max_scan_reply_count: usize) -> Self {
+        Self { index, calls: Mutex::default(), last_tasks: Mutex::default(), max_scan_reply_count }
+    }
 }
 
 impl SearchBackend for RecordingBackend<'_> {
@@ -51,6 +58,7 @@ impl SearchBackend for RecordingBackend<'_> {
         tasks: Vec<SegmentTask>,
     ) -> Result<Vec<ScanReply>, FormatError> {
         self.calls.lock().unwrap().push("scan");
+        self.last_tasks.lock().unwrap().clone_from(&tasks);
         if self.calls.lock().unwrap().iter().filter(|&&call| call == "scan").count()
             > self.max_scan_reply_count
         {
@@ -70,7 +78,7 @@ impl SearchBackend for RecordingBackend<'_> {
 }
 
 fn list_calls(index: &MemoryIndex, filter: Option<Filter>, max_scan_reply_count: usize) -> String {
-    let backend = RecordingBackend { index, calls: Mutex::default(), max_scan_reply_count };
+    let backend = RecordingBackend::new(index, max_scan_reply_count);
     let request = SearchRequest { filter, ..create_request(&[0.5; DIMENSION], 20) };
     let mut search = Search::new(index.get_view().clone(), request, DEFAULT_EFFORT);
     search.traverse_runs(index.get_log(), &backend).now_or_never().transpose().unwrap();
@@ -95,7 +103,7 @@ fn an_independent_filter_adds_no_stage_if_the_bound_of_the_entry_is_loose() {
     let count_stages = |query: &[f32]| {
         let filter = Some(Filter::compare("residue", Operator::Lt, 5));
         let request = SearchRequest { filter, ..create_request(query, 10) };
-        let mut parameters = pagevec_index::SearchParameters::new(&request, DEFAULT_EFFORT);
+        let mut parameters = SearchParameters::new(&request, DEFAULT_EFFORT);
         parameters.min_group_density *= 64.0;
         let mut search = Search::with_parameters(index.get_view().clone(), request, parameters);
         block_on(search.traverse_runs(index.get_log(), &index)).unwrap().unwrap().work.scan_stages
@@ -103,4 +111,25 @@ fn an_independent_filter_adds_no_stage_if_the_bound_of_the_entry_is_loose() {
     let stage_counts =
         Vec::from_iter(draw_uniform(u64::MAX, 40, DIMENSION, 0.0, 1.0).chunks(DIMENSION).map(count_stages));
     assert!(stage_counts.iter().filter(|&&count| count > 2).count() <= 2, "{stage_counts:?}");
+}
+
+#[test]
+fn followers_above_the_limit_get_the_tasks_of_a_quarter_of_the_extra_effort() {
+    let index = create_index(30, 400);
+    for query in draw_uniform(u64::MAX, 10, DIMENSION, 0.0, 1.0).chunks(DIMENSION) {
+        let format_followers = |max_extra_effort, max_boosted_task_count| {
+            let (request, backend) = (create_request(query, 10), RecordingBackend::new(&index, usize::MAX));
+            let parameters = SearchParameters {
+                boost: EffortBoost { alignment_threshold: 2.0, max_extra_effort },
+                max_boosted_task_count,
+                max_correction_effort: 0.0,
+                ..SearchParameters::new(&request, 0)
+            };
+            let mut search = Search::with_parameters(index.get_view().clone(), request, parameters);
+            block_on(search.traverse_runs(index.get_log(), &backend)).unwrap();
+            format!("{:?}", backend.last_tasks.into_inner().unwrap())
+        };
+        assert_eq!(format_followers(12, 0), format_followers(3, usize::MAX));
+        assert_ne!(format_followers(12, 0), format_followers(12, usize::MAX));
+    }
 }
