@@ -146,6 +146,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Mutual TLS, and copies of the bucket](mutual-tls.md)
 - [Standby fleets](standby-fleets.md)
 - [Superseded fleets](superseded-fleets.md)
+- [A proof waits for paused nodes](paused-nodes.md)
 
 ## Stores, clients and operations
 

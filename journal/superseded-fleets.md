@@ -8,6 +8,8 @@ head, so a busy one could starve the fence, and an idle one passed `status --che
 
 ## Decisions
 
+A paused process [no longer expires](paused-nodes.md).
+
 **Every node polls the record.** Each heartbeat round began with a GET of the node's own heartbeat, which only tested reading. It now reads
 `cluster/promotion`, so the poll costs no request. A creation has no head to fence, so its committer reads the record again beside the swap of the copy.
 

@@ -1,11 +1,11 @@
-# A superseded indexer that resumes and stops within 20 s is not noticed
-
-Open. It remains of [uploads after the proof](superseded-indexer-uploads-after-the-proof.md).
+# A superseded indexer that resumed and stopped within 20 s was not noticed
 
 **Found by** a model tester of fleets.
 
 **Symptom.** A paused indexer of 0.3.0 resumed after the proof of a purge, uploaded 12 to 16 MB and got SIGTERM. The objects still held purged vectors 60 s later. With SIGTERM 25 s later they were deleted.
 
-**Probable cause.** With exclusive access, the other fleets are listed every 20 s. A node that deletes its heartbeat between two listings is never seen.
+**Cause.** With exclusive access, the other fleets are listed every 20 s. A node that deleted its heartbeat between two listings was never seen.
 
-**Option not tried.** Keeping the heartbeat of an expired node, and taking its disappearance for a return.
+**Fix.** [The proof waits for a paused process](../paused-nodes.md), and a frozen machine is probed until its process has ended.
+
+**Tests.** `purge_waits_for_a_paused_node_of_a_superseded_fleet`, `uploads_of_a_frozen_superseded_node_that_stops_without_a_heartbeat_are_deleted`.

@@ -18,6 +18,8 @@ A node that dies, or that resumes between the listing and the proof, still leave
 A leader whose term was revoked, and that finds a newer proof, commits a version, which leads to another listing.
 A node that has stored an import part reads the head once more, and deletes the part if the import has ended.
 
+The proof now also [waits for a paused process](../paused-nodes.md). What follows applies to a machine that does not answer.
+
 ## Why no protocol closes the gap
 
 A PUT of plaintext can be delayed for any time after its sender has died, and the nodes cannot observe it. So a proof is safe only if the store refuses
@@ -35,5 +37,5 @@ that PUT, or if its bytes are useless.
 
 ## Tests
 
-`committer_that_was_paused_through_a_purge_deletes_its_upload`, `leader_that_was_paused_through_a_purge_has_its_uploads_collected`,
+`purge_waits_for_a_paused_committer`, `purge_waits_for_a_paused_leader`, `purge_waits_for_the_slow_upload_of_a_cancelled_import`, `committer_that_was_paused_through_a_purge_deletes_its_upload`, `leader_that_was_paused_through_a_purge_has_its_uploads_collected`,
 `part_that_is_stored_after_the_cancellation_of_its_import_is_deleted`. `upload_that_takes_effect_after_a_purge_stores_no_row` is expected to fail.

@@ -4,7 +4,7 @@
 //! listings, and listings count only while the store works. So clock skew, a local pause and a store
 //! outage expire nobody.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use base64::Engine;
@@ -19,6 +19,7 @@ use crate::partitions::{Report, choose_excluded_nodes, shorten_id};
 const FORMAT_VERSION: u8 = 2;
 /// The number of successive listings without a new heartbeat after which a node expires.
 pub const EXPIRY_LISTING_COUNT: u32 = 4;
+const MAX_SILENT_PEER_COUNT: usize = 256;
 
 pub fn format_record_key(directory: &str, record: &[u8]) -> String {
     format!("{directory}/{:08x}.{}", xxh3_64(record) as u32, BASE64_URL_SAFE_NO_PAD.encode(record))
@@ -82,6 +83,10 @@ impl Entry {
         self.is_disconnected = false;
     }
 
+    fn may_be_running(&self) -> bool {
+        !self.is_stopped && !self.has_rejected && self.member.state != MemberState::Left
+    }
+
     fn is_expired(&self) -> bool {
         self.unchanged_listing_count >= EXPIRY_LISTING_COUNT
     }
@@ -96,6 +101,8 @@ pub struct Directory {
     /// See [`Heartbeat::read_only_promotion_number`].
     pub read_only_promotion_number: Option<u64>,
     peers: BTreeMap<NodeId, Entry>,
+    /// The last nodes that have expired although their processes were not known to have ended.
+    silent_peers: VecDeque<Member>,
     is_local_disconnected: bool,
     /// The reports of unreachable peers in the last listing.
     reports: Vec<Report>,
@@ -114,6 +121,7 @@ impl Directory {
             protocol_version,
             read_only_promotion_number: None,
             peers: BTreeMap::new(),
+            silent_peers: VecDeque::new(),
             is_local_disconnected: false,
             reports: Vec::new(),
             nominated_ids: BTreeSet::new(),
@@ -205,8 +213,14 @@ impl Directory {
                 entry.unchanged_listing_count += 1;
             }
             entry.heartbeats = heartbeats;
-            !(entry.is_expired() && entry.heartbeats.is_empty())
+            let is_removed = entry.is_expired() && entry.heartbeats.is_empty();
+            self.silent_peers.retain(|member| member.id != *id);
+            if is_removed && entry.may_be_running() {
+                self.silent_peers.push_front(entry.member.clone());
+            }
+            !is_removed
         });
+        self.silent_peers.truncate(MAX_SILENT_PEER_COUNT);
         if is_periodic {
             self.update_exclusions();
         }
@@ -286,6 +300,12 @@ impl Directory {
     /// The peers with a live heartbeat, including those that are excluded or refuse connections.
     pub fn list_live_peers(&self) -> Vec<Member> {
         self.list_nodes(|_| true).into_iter().filter(|member| member.id != self.local.id).collect()
+    }
+
+    /// The peers whose processes are not known to have ended, including those that have expired.
+    pub fn list_unstopped_peers(&self) -> Vec<Member> {
+        let entries = self.peers.values().filter(|entry| entry.may_be_running());
+        entries.map(|entry| &entry.member).chain(&self.silent_peers).cloned().collect()
     }
 
     /// Of several processes in one slot, only the newest counts.

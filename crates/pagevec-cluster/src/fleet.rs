@@ -20,7 +20,7 @@ use crate::{Cluster, ClusterConfig, Rpc};
 
 const RECORD_KEY: &str = "cluster/promotion";
 /// A cancelled request whose last byte has been sent still takes effect. This is the time allowed for that.
-const WRITE_COMPLETION_DELAY: Duration = Duration::from_secs(2);
+pub(crate) const WRITE_COMPLETION_DELAY: Duration = Duration::from_secs(2);
 const MAX_SWAP_COUNT: u32 = 4;
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 

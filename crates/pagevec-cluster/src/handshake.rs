@@ -27,7 +27,7 @@ pub struct Connector {
     local_id: NodeId,
     pub view: Arc<MembershipView>,
     pub transport: Arc<dyn Transport>,
-    tls: TlsEndpoint,
+    pub tls: TlsEndpoint,
     /// The nodes that a connection has shown to use this bucket. They stay authorized after their heartbeats expire.
     authorized_ids: Mutex<FxHashSet<NodeId>>,
     /// Per client, the missing keys less the found ones. Most of a client's keys must have been found, because a

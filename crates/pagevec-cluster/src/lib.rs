@@ -14,6 +14,7 @@ mod memory_network;
 mod other_fleets;
 mod partitions;
 mod peer;
+mod process_probes;
 mod rescan;
 mod rpc;
 mod server;
@@ -26,7 +27,7 @@ mod tls;
 mod transport;
 mod view;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,6 +53,7 @@ pub use self::memory_network::MemoryNetwork;
 use self::other_fleets::ForeignWriters;
 pub use self::peer::Health;
 use self::peer::Peer;
+pub use self::process_probes::ProbeResult;
 pub use self::rescan::request_rescan;
 use self::rpc::HandlerTable;
 pub use self::rpc::PROTOCOL_VERSION;
@@ -102,6 +104,8 @@ pub struct Cluster {
     local_id: NodeId,
     fleet: Fleet,
     foreign_writers: watch::Sender<ForeignWriters>,
+    /// The HTTP address of each node in [`Self::list_paused_nodes`].
+    paused_nodes: Mutex<BTreeMap<NodeId, Arc<str>>>,
     /// The hash of the certificate authority, which every node derives from the bucket's secret.
     authority_hash: blake3::Hash,
     heartbeat_interval: Duration,
@@ -166,6 +170,7 @@ impl Cluster {
             local_id,
             fleet,
             foreign_writers: watch::Sender::default(),
+            paused_nodes: Mutex::default(),
             authority_hash,
             heartbeat_interval: config.heartbeat_interval,
             connector: Arc::new(Connector::new(view.clone(), transport, tls)),

@@ -22,6 +22,7 @@ const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(20);
 pub struct MemoryNetwork {
     latency: Duration,
     listeners: Mutex<BTreeMap<String, mpsc::UnboundedSender<Stream>>>,
+    lost_addresses: Mutex<BTreeSet<String>>,
     /// Pairs of source and destination address.
     blocked_links: Mutex<BTreeSet<(String, String)>>,
     delivered_bytes: Mutex<BTreeMap<(String, String), u64>>,
@@ -34,6 +35,7 @@ impl MemoryNetwork {
         Arc::new(Self {
             latency,
             listeners: Mutex::default(),
+            lost_addresses: Mutex::default(),
             blocked_links: Mutex::default(),
             delivered_bytes: Mutex::default(),
             connection_count: Mutex::default(),
@@ -44,6 +46,7 @@ impl MemoryNetwork {
     pub fn bind(self: &Arc<Self>, address: &str) -> Arc<dyn Transport> {
         let (sender, incoming) = mpsc::unbounded_channel();
         self.listeners.lock().insert(address.into(), sender);
+        self.lost_addresses.lock().remove(address);
         Arc::new(MemoryTransport {
             network: self.clone(),
             address: address.into(),
@@ -54,6 +57,11 @@ impl MemoryNetwork {
     /// Refuses new connections to `address`, as after the end of a process.
     pub fn unbind(&self, address: &str) {
         self.listeners.lock().remove(address);
+    }
+
+    /// Leaves new connections to `address` unanswered until the next [`Self::bind`], as after the loss of a machine.
+    pub fn lose_address(&self, address: &str) {
+        self.lost_addresses.lock().insert(address.into());
     }
 
     /// Holds back the bytes from `source` to `destination`.
@@ -140,6 +148,9 @@ impl Transport for MemoryTransport {
         let inbound = (address.to_owned(), self.address.clone());
         self.network.traverse_link(&outbound).await;
         self.network.traverse_link(&inbound).await;
+        if self.network.lost_addresses.lock().contains(address) {
+            return std::future::pending().await;
+        }
         let listener = self.network.listeners.lock().get(address).cloned();
         let listener = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
         let (client_writer, server_reader) = self.network.create_pipe(outbound);

@@ -11,6 +11,8 @@ use tokio::net::{TcpListener, TcpStream};
 
 /// TCP keepalive closes the idle connections of a lost machine, and keeps the others in firewalls' tables.
 const KEEPALIVE_IDLE_DURATION: Duration = Duration::from_secs(60);
+/// The connections that the kernel accepts for a paused process. Beyond them it looks like a lost machine.
+const LISTEN_BACKLOG: i32 = 4096;
 
 /// The receiving half of a [`Stream`].
 pub type StreamReader = Pin<Box<dyn AsyncRead + Send>>;
@@ -55,6 +57,7 @@ impl TcpTransport {
             ));
         }
         let listener = TcpListener::bind(listen_address).await?;
+        socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
         let bound_address = listener.local_addr()?;
         let port = bound_address.port();
         let address = match advertise_host.map(|host| (host, host.parse::<IpAddr>())) {

@@ -91,12 +91,12 @@ impl Indexer {
             },
             supervisor: None,
         };
+        let revocable_tasks = Arc::<RevocableTasks>::default();
+        revocable_tasks.register_handler(cluster, namespaces);
         if !member.role.includes(Role::Indexer) {
             return indexer;
         }
 
-        let revocable_tasks = Arc::<RevocableTasks>::default();
-        cluster.register_method(&revocable_tasks, RevocableTasks::stop_revoked_tasks);
         register_worker(
             cluster,
             &revocable_tasks,
@@ -171,11 +171,17 @@ impl Indexer {
         indexer
     }
 
+    /// Starts to track the nodes of other fleets, which a standby does too.
+    pub fn start_fleet_watch(&self) {
+        if let Some(supervisor) = &self.supervisor {
+            supervisor.cluster.spawn(supervisor.cluster.clone().watch_other_fleets());
+        }
+    }
+
     /// Starts to look for namespaces that have work and no leader. The node must have joined the cluster.
     pub fn start_maintenance(&self) {
         if let Some(supervisor) = &self.supervisor {
             supervisor.cluster.spawn(supervisor.clone().watch_for_orphaned_namespaces());
-            supervisor.cluster.spawn(supervisor.cluster.clone().watch_other_fleets());
             supervisor.cluster.spawn(supervisor.clone().clean_up_after_other_fleets());
             supervisor.cluster.spawn(probe_mirror_retention(supervisor.catalog.store.clone()));
             supervisor.cluster.spawn(supervisor.clone().watch_fleet());

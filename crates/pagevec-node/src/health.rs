@@ -95,7 +95,7 @@ impl Rpc for CountReplicas {
     type Reply = Option<usize>;
 }
 
-/// Asks an indexer for [`pagevec_cluster::Cluster::list_foreign_writers`].
+/// Asks an indexer for [`pagevec_cluster::Cluster::list_foreign_writers`] and the paused nodes.
 #[derive(Clone, Serialize, Deserialize)]
 struct ListForeignWriters;
 
@@ -105,10 +105,14 @@ impl Rpc for ListForeignWriters {
 }
 
 impl Node {
-    /// Returns the HTTP addresses of the nodes of other fleets for which purges wait, if an indexer answers.
+    /// Returns the HTTP addresses of the paused nodes and of those of other fleets for which purges wait.
     pub async fn list_foreign_writers(&self) -> Vec<Arc<str>> {
-        let Some(indexer) = self.cluster.elect("", Role::Indexer) else { return Vec::new() };
-        self.cluster.call(&indexer, ListForeignWriters, REPORT_TIMEOUT).await.unwrap_or_default()
+        let indexers = self.cluster.list_members_with_role(Role::Indexer);
+        let mut addresses =
+            self.cluster.broadcast(indexers, ListForeignWriters, REPORT_TIMEOUT).await.concat();
+        addresses.sort();
+        addresses.dedup();
+        addresses
     }
 
     /// Returns why no purge gets a proof, if the bucket or a reachable record mirror is known to retain deleted objects.
@@ -124,7 +128,7 @@ impl Node {
     pub(crate) fn register_health_handler(self: &Arc<Self>) {
         self.cluster.register_method(self, async |node: Arc<Self>, ReportHealth| Ok(node.get_health()));
         self.cluster.register_method(&self.cluster, async |cluster, ListForeignWriters| {
-            Ok(cluster.list_foreign_writers())
+            Ok([cluster.list_foreign_writers(), cluster.list_paused_nodes()].concat())
         });
         self.cluster.register_method(self, async |node: Arc<Self>, CountReplicas { namespace }| {
             Ok(node.count_min_replicas(&*node.serving.namespaces.open(&namespace)?))

@@ -83,6 +83,7 @@ impl Node {
 
     /// Starts maintenance as soon as the fleet is active, and keeps the loaded versions current while it is not.
     pub(crate) fn start_fleet_tasks(self: &Arc<Self>) {
+        self.indexer.start_fleet_watch();
         let node = self.clone();
         self.cluster.spawn(async move {
             node.cluster.wait_for_standby_state(false).await;

@@ -30,6 +30,7 @@ mod segments;
 mod serving;
 pub mod state;
 mod upgrade;
+mod upload_tracker;
 mod versions;
 mod warm_list;
 mod write;

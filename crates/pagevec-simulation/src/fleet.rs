@@ -93,6 +93,7 @@ impl Simulation {
     /// Stops node `index` forever without closing its connections, as the loss of its machine does.
     pub fn lose_node(&self, index: usize) {
         self.pause_node(index);
+        self.network.lose_address(&format_address(index));
         let process = self.processes.lock().remove(&index);
         process
             .inspect(|process| self.collect_events(&process.environment))

@@ -62,6 +62,8 @@ pub struct GcPass {
     position: Position,
     /// `None` if the pass did not list the objects.
     result: Result<Option<ListingStatistics>>,
+    /// Whether a node has failed to confirm [`StopRevokedJobs`], so that the listing proves nothing.
+    has_unconfirmed_node: bool,
 }
 
 impl GcPass {
@@ -182,6 +184,13 @@ impl GcSchedule {
     pub fn request_full_collection(&mut self) {
         self.request_listing();
         (self.last_listing, self.full_collection) = (None, Some(FullCollection::Requested));
+    }
+
+    /// Repeats the last [`Self::request_full_collection`] if a node that could still upload has invalidated its listing.
+    pub fn repeat_invalid_collection(&mut self) {
+        if self.full_collection.is_none() {
+            self.request_full_collection();
+        }
     }
 
     /// Once the last [`Self::request_full_collection`] is complete, returns [`PassState::job_versions`] of its listing.
@@ -329,9 +338,10 @@ impl GcSchedule {
         let revocation = (should_list && proves_erasure)
             .then(|| (StopRevokedJobs::new(term.namespace.name.clone(), head), self.cluster.clone()));
         Some(async move {
-            if let Some((request, cluster)) = revocation {
-                request.send_to_indexers(&cluster).await;
-            }
+            let has_unconfirmed_node = match revocation {
+                Some((request, cluster)) => !request.send_to_nodes(&cluster).await,
+                None => false,
+            };
             let result = state.run_pass(&term, grace, retained, listing_kind, is_in_progress).await;
             if let Err(error) = &result {
                 tracing::warn!(%error, namespace = %term.namespace.name, "garbage collection failed and is tried again");
@@ -340,7 +350,7 @@ impl GcSchedule {
             if matches!(result, Ok(Some(_))) {
                 state.relisted_proof_ms = relisted_proof_ms.or(state.relisted_proof_ms);
             }
-            GcPass { state, position, result }
+            GcPass { state, position, result, has_unconfirmed_node }
         })
     }
 
@@ -362,6 +372,7 @@ impl GcSchedule {
             self.failure_ms = None;
         }
         match self.full_collection {
+            Some(FullCollection::Listing) if pass.has_unconfirmed_node => self.full_collection = None,
             Some(FullCollection::Listing) if matches!(pass.result, Ok(Some(_))) => {
                 let job_versions = pass.state.job_versions.clone();
                 self.full_collection = Some(FullCollection::Listed { end_time: now, job_versions });

@@ -148,6 +148,7 @@ impl PurgeVerifier {
             gc_schedule.request_full_collection();
         }
         if let Phase::Collecting = phase {
+            gc_schedule.repeat_invalid_collection();
             let job_versions = gc_schedule.get_collected_job_versions()?.to_vec();
             tracing::debug!(purged_version, "the artifacts with purged rows are collected");
             *phase = Phase::ListingMirror { listing_count: mirror_schedule.request_listing(), job_versions };

@@ -26,7 +26,7 @@ use crate::scheduling::planner::CompactionPolicy;
 use crate::scheduling::retry::JobBackoff;
 use crate::scheduling::run_locks::RunLocks;
 use crate::scheduling::running_jobs::{JobOutcome, RunningJobs};
-use crate::scheduling::stalled_terms::{StallAdmission, is_waiting_for_other_fleet};
+use crate::scheduling::stalled_terms::{StallAdmission, has_unfenced_writers, is_waiting_for_writers};
 use crate::scheduling::term::Term;
 use crate::validation::{SearchLimits, ValidationSet};
 
@@ -195,7 +195,7 @@ impl Scheduler {
         let manifest = snapshot.as_ref().map_or(&empty_manifest, |snapshot| &snapshot.index.manifest);
         self.gc_schedule.observe_version(&head, manifest);
         self.gc_schedule.request_due_relisting(&head, now_ms);
-        if !self.services.cluster.has_exclusive_write_access() {
+        if has_unfenced_writers(&self.services.cluster) {
             self.purge_verifier.cancel_attempt();
         } else if let Some(proof) = self.purge_verifier.advance_proof(
             &head,
@@ -230,7 +230,7 @@ impl Scheduler {
         let time_ms = self.gc_schedule.get_failure_ms().or(self.mirror_schedule.get_failure_ms());
         let is_stalled = self.gc_schedule.is_stalled()
             || self.mirror_schedule.is_stalled()
-            || is_waiting_for_other_fleet(&self.services.cluster, &head);
+            || is_waiting_for_writers(&self.services.cluster, &head);
         if !(is_idle && is_stalled) {
             stall_admission.release_unused_permit(is_stalled || head.collection_failure_ms.is_some());
         }

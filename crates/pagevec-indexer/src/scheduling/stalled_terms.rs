@@ -1,4 +1,4 @@
-//! Bounds the terms that only wait: for the record mirror, for a failing deletion, or for a superseded fleet.
+//! Bounds the terms that only wait: for the record mirror, for a failing deletion, or for a superseded fleet or a paused node.
 //!
 //! Each holds its validation set, and the cause usually affects all namespaces. So only a term with a permit stays open. The
 //! others end without settling, which leaves their work in the head, and begin again with a permit or after a change.
@@ -16,9 +16,14 @@ use crate::collection::purge::is_proof_due;
 /// A term yields its permit after this time if none is free, because the cause may have ended for another namespace.
 const PERMIT_TIME_SLICE: Duration = Duration::from_secs(60);
 
-/// Returns whether a purge of `head` gets no proof until the nodes of another fleet have stopped writing.
-pub fn is_waiting_for_other_fleet(cluster: &Cluster, head: &Head) -> bool {
-    is_proof_due(head) && !cluster.has_exclusive_write_access()
+/// Returns whether a node of another fleet or a paused one can store rows after a listing.
+pub fn has_unfenced_writers(cluster: &Cluster) -> bool {
+    !cluster.has_exclusive_write_access() || !cluster.list_paused_nodes().is_empty()
+}
+
+/// Returns whether a purge of `head` gets no proof because of [`has_unfenced_writers`].
+pub fn is_waiting_for_writers(cluster: &Cluster, head: &Head) -> bool {
+    is_proof_due(head) && has_unfenced_writers(cluster)
 }
 
 /// One term's claim to stay open while it is stalled.

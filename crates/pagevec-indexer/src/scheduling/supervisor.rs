@@ -45,7 +45,7 @@ use crate::scheduling::flush_policy::{FlushState, LogSize};
 use crate::scheduling::indexer_monitor::spawn_indexer_monitor;
 use crate::scheduling::planner::CompactionPolicy;
 use crate::scheduling::scheduler::Scheduler;
-use crate::scheduling::stalled_terms::{StallAdmission, is_waiting_for_other_fleet};
+use crate::scheduling::stalled_terms::{StallAdmission, is_waiting_for_writers};
 use crate::scheduling::term::{CatalogClient, Term};
 
 /// How often an indexer checks on another node that leads an unsettled namespace.
@@ -286,7 +286,7 @@ impl Supervisor {
                 .compare_exchange(0, head.version, Ordering::SeqCst, Ordering::SeqCst)
                 .map_or_else(|version| version, |_| head.version);
             let is_stalled = (head.collection_failure_ms.is_some()
-                || is_waiting_for_other_fleet(&self.cluster, &head))
+                || is_waiting_for_writers(&self.cluster, &head))
                 && head.find_maintenance_job().is_some()
                 && head.version == term_end_version
                 && flush.is_none_or(|plan| plan.is_deferred)

@@ -190,6 +190,7 @@ impl ImportService {
         rows: RowBatch,
     ) -> Result<Option<RowBatch>> {
         let namespace = self.namespaces.open(name)?;
+        let _upload = namespace.track_upload();
         let head = self.catalog.head_reader.confirm_head(&namespace).await?;
         if find_import(&head, job_id)?.commit.is_some() {
             return Err(Error::new(ErrorCode::InvalidInput, format!("import {job_id} is already committed")));

@@ -183,6 +183,7 @@ impl Committer {
                     return;
                 }
             }
+            let _upload = namespace.track_upload();
             known.take_if(|stored| stored.head.version < namespace.get_min_version());
             let is_cached = known.is_some();
             let stored = match known.take() {

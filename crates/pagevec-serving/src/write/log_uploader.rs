@@ -120,6 +120,7 @@ impl LogUploader {
         write_bytes: usize,
     ) -> Result<Option<LogUpload>> {
         self.cluster.get_promotion_number()?;
+        let _upload = namespace.track_upload();
         let head = self.head_reader.confirm_head(namespace).await?;
         head.features.check_writer_support(&namespace.name)?;
         let log_byte_limit = self.limits.get_log_byte_limit(&self.cluster);

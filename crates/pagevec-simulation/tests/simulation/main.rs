@@ -27,6 +27,7 @@ mod panics;
 mod partition_key;
 mod partitioning;
 mod patches;
+mod paused_nodes;
 mod pending_work;
 mod purge_proofs;
 mod purges;

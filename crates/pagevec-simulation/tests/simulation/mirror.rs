@@ -254,6 +254,12 @@ fn busy_namespaces_release_their_permits_after_a_mirror_outage() {
         for _ in 0..160 {
             write_rows().await;
         }
+        for name in idle_names {
+            assert!(
+                simulation.get_head(name).collection_failure_ms.is_some(),
+                "{name} has recorded no failure"
+            );
+        }
         simulation.set_mirror_faults(StoreFaults::default());
         for _ in 0..160 {
             write_rows().await;

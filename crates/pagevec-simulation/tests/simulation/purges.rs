@@ -429,7 +429,13 @@ fn no_run_inherits_the_basis_of_a_cancelled_import() {
     });
 }
 
-/// Pauses a committer during the upload of a row, purges that row through another, and lets the upload take effect.
+/// Pauses the machine of node `index`, which then accepts no connection either.
+pub(super) fn freeze_machine(simulation: &Simulation, index: usize) {
+    simulation.pause_node(index);
+    simulation.isolate_node(index);
+}
+
+/// Freezes a committer during the upload of a row, purges that row through another, and lets the upload take effect.
 pub(super) async fn upload_after_purge(simulation: &Simulation) -> usize {
     let committer = find_committer(simulation).await;
     simulation.wait_until_settled(NAME).await;
@@ -437,12 +443,13 @@ pub(super) async fn upload_after_purge(simulation: &Simulation) -> usize {
         .intercept(move |node, access, key| node == committer && access == Access::Put && is_data_key(key));
     let other = choose_other_query_node(committer);
     let write = simulation.write(other, NAME, SHAPE, generate_marker_rows(simulation, 7..8, 7..8));
-    let (upload, result) = futures::join!(upload.inspect(|_| simulation.pause_node(committer)), write);
+    let (upload, result) = futures::join!(upload.inspect(|_| freeze_machine(simulation, committer)), write);
     result.unwrap();
     simulation.write(other, NAME, SHAPE, Write::from_deletes([7])).await.unwrap();
     wait_for_erasure(simulation, simulation.purge_namespace(other, NAME).await.unwrap()).await;
     simulation.wait_until_settled(NAME).await;
     upload.resume();
+    simulation.heal_network();
     sleep(Duration::from_secs(1)).await;
     committer
 }
@@ -473,13 +480,14 @@ fn leader_that_was_paused_through_a_purge_has_its_uploads_collected() {
         simulation.write(0, NAME, SHAPE, generate_marker_rows(&simulation, 0..40, 7..8)).await.unwrap();
         let upload = upload.await;
         let leader = upload.node;
-        simulation.pause_node(leader);
+        freeze_machine(&simulation, leader);
         delete_rows(&simulation, 7..8).await;
         wait_for_erasure(&simulation, simulation.purge_namespace(0, NAME).await.unwrap()).await;
         simulation.wait_until_settled(NAME).await;
         upload.resume();
         sleep(Duration::from_secs(1)).await;
         assert!(contains_marker(&simulation));
+        simulation.heal_network();
         simulation.resume_node(leader);
         sleep(Duration::from_secs(60)).await;
         assert!(!contains_marker(&simulation), "the late upload is still stored");

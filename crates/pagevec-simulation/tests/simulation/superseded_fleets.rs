@@ -10,7 +10,7 @@ use pagevec_simulation::StoreFaults;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::import_order::upload_import;
-use super::purges::{contains_marker, generate_marker_rows, wait_for_erasure};
+use super::purges::{contains_marker, freeze_machine, generate_marker_rows, wait_for_erasure};
 use super::standby::{NEW_NODES, NEW_QUERY_NODE, OLD_NODES, assert_write_is_refused, run_with_standby};
 use super::*;
 
@@ -77,6 +77,60 @@ fn uploads_of_a_superseded_node_that_resumes_after_the_proof_are_deleted() {
         sleep(Duration::from_secs(90)).await;
         assert!(!contains_marker(&simulation));
         assert_eq!(simulation.list_keys("nodes/").iter().filter(|key| !key.contains('!')).count(), 0);
+    });
+}
+
+/// Stops an old indexer with `stop_node` in the upload of the marker row, and then purges that row through a new fleet.
+/// Returns the indexer, its upload and the version of the purge.
+async fn purge_during_old_upload(
+    simulation: &Arc<Simulation>,
+    stop_node: fn(&Simulation, usize),
+    promotion_delay: Duration,
+) -> (usize, impl FnOnce() + use<>, u64) {
+    simulation.start_standby_fleet().await;
+    let upload = simulation
+        .intercept(|node, access, key| INDEXERS.contains(&node) && access == Access::Put && is_data_key(key));
+    simulation.write(0, NAME, SHAPE, generate_marker_rows(simulation, 0..40, 7..8)).await.unwrap();
+    let upload = upload.await;
+    stop_node(simulation, upload.node);
+    sleep(promotion_delay).await;
+    simulation.promote_fleet(NEW_QUERY_NODE).await.unwrap();
+    (upload.node, || upload.resume(), delete_and_purge(simulation, NEW_QUERY_NODE).await)
+}
+
+#[test]
+fn purge_waits_for_a_paused_node_of_a_superseded_fleet() {
+    // After 60 s, the old fleet has deleted the heartbeat of the node.
+    for promotion_delay in [0, 60].map(Duration::from_secs) {
+        run_with_standby(async |simulation| {
+            let (indexer, resume_upload, version) =
+                purge_during_old_upload(&simulation, Simulation::pause_node, promotion_delay).await;
+            sleep(Duration::from_secs(600)).await;
+            assert_eq!(simulation.get_head(NAME).purge.proof.erased_through_version, 0);
+            resume_upload();
+            sleep(Duration::from_secs(1)).await;
+            assert!(contains_marker(&simulation));
+            simulation.restart_node(indexer);
+            wait_for_erasure(&simulation, version).await;
+            assert!(!contains_marker(&simulation));
+        });
+    }
+}
+
+#[test]
+fn uploads_of_a_frozen_superseded_node_that_stops_without_a_heartbeat_are_deleted() {
+    run_with_standby(async |simulation| {
+        let (indexer, resume_upload, version) =
+            purge_during_old_upload(&simulation, freeze_machine, Duration::ZERO).await;
+        wait_for_erasure(&simulation, version).await;
+        sleep(Duration::from_secs(120)).await;
+        resume_upload();
+        sleep(Duration::from_secs(1)).await;
+        assert!(contains_marker(&simulation));
+        simulation.kill_node(indexer);
+        simulation.heal_network();
+        sleep(Duration::from_secs(90)).await;
+        assert!(!contains_marker(&simulation));
     });
 }
 

@@ -88,7 +88,7 @@ pub async fn get_status(
                 .to_owned()
         } else if work.is_purge_pending && !foreign_writers.is_empty() {
             format!(
-                "a purge waits until these nodes of a superseded fleet have stopped: {}",
+                "a purge waits until these nodes, which are paused or superseded, have stopped writing: {}",
                 foreign_writers.join(", ")
             )
         } else if work.is_purge_blocked && !namespaces.iter().any(|namespace| namespace.id == name) {

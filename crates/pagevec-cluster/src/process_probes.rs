@@ -1,0 +1,99 @@
+//! Tells a paused process from one that has ended, which heartbeats cannot. See `journal/paused-nodes.md`.
+//!
+//! The kernel accepts connections for a paused process, and nothing answers their handshake. That needs no cooperation,
+//! so it also holds for the nodes of earlier releases.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::time::{sleep, timeout};
+
+use crate::fleet::WRITE_COMPLETION_DELAY;
+use crate::{Cluster, Member};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each connection to a paused process stays in its listen backlog, so this doubles with every new one.
+const FIRST_RECONNECT_DELAY: Duration = Duration::from_secs(60);
+
+/// What the RPC address of a node shows of its process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProbeResult {
+    /// Nothing listens there, or another node does.
+    Stopped,
+    /// The machine does not answer. It can be lost, frozen or cut off.
+    Unreachable,
+    /// The connection is accepted, but the handshake gets no response.
+    Paused,
+    /// The node answers, or a process whose identity the handshake does not reveal.
+    Responsive,
+}
+
+impl Cluster {
+    /// Probes the process of `member`. A paused one stays in [`Self::list_paused_nodes`] until it resumes or ends.
+    pub async fn probe_process(self: &Arc<Self>, member: &Member) -> ProbeResult {
+        if self.paused_nodes.lock().contains_key(&member.id) {
+            return ProbeResult::Paused;
+        }
+        let mut handshake = match self.start_handshake(member).await {
+            Ok(handshake) => handshake,
+            Err(result) => return result,
+        };
+        if let Ok(result) = timeout(PROBE_TIMEOUT, &mut handshake).await {
+            return result;
+        }
+        if self.paused_nodes.lock().insert(member.id, member.http_address.clone()).is_none() {
+            tracing::warn!(node = %member.http_address, "purges wait until this paused node resumes or ends");
+            self.spawn(self.clone().watch_paused_node(member.clone(), handshake));
+        }
+        ProbeResult::Paused
+    }
+
+    /// Returns the HTTP addresses of the nodes that [`Self::probe_process`] has found paused, and that still are.
+    pub fn list_paused_nodes(&self) -> Vec<Arc<str>> {
+        self.paused_nodes.lock().values().cloned().collect()
+    }
+
+    /// Returns the nodes of this fleet that are no members, but whose processes are not known to have ended.
+    pub fn list_absent_nodes(&self) -> Vec<Member> {
+        let mut nodes = self.view.directory.lock().list_unstopped_peers();
+        nodes.retain(|node| !self.view.contains_member(node));
+        nodes
+    }
+
+    async fn start_handshake(&self, member: &Member) -> Result<BoxFuture<'static, ProbeResult>, ProbeResult> {
+        let stream = match timeout(PROBE_TIMEOUT, self.connector.transport.connect(&member.rpc_address)).await
+        {
+            Ok(Ok(stream)) => stream,
+            Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => {
+                return Err(ProbeResult::Stopped);
+            }
+            _ => return Err(ProbeResult::Unreachable),
+        };
+        let (connector, id) = (self.connector.clone(), member.id);
+        let handshake = async move {
+            match connector.tls.connect(stream).await {
+                Ok(session) if session.peer_id != id => ProbeResult::Stopped,
+                _ => ProbeResult::Responsive,
+            }
+        };
+        Ok(handshake.boxed())
+    }
+
+    async fn watch_paused_node(
+        self: Arc<Self>,
+        member: Member,
+        mut handshake: BoxFuture<'static, ProbeResult>,
+    ) {
+        let mut reconnect_delay = FIRST_RECONNECT_DELAY;
+        while timeout(reconnect_delay, handshake).await.is_err()
+            && let Ok(next_handshake) = self.start_handshake(&member).await
+        {
+            (handshake, reconnect_delay) = (next_handshake, 2 * reconnect_delay);
+        }
+        sleep(WRITE_COMPLETION_DELAY).await;
+        self.paused_nodes.lock().remove(&member.id);
+    }
+}
