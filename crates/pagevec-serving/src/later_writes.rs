@@ -221,7 +221,7 @@ pub async fn store_write_sets<F: Future<Output = Result<Vec<SelectMatch>>>>(
 /// Streams every write between `commit` and `snapshot`, which is the head that `commit` was read from.
 /// The first item has all logged ids and the newest filters. The other logged filters and the write sets follow, newest
 /// first.
-/// It omits the write sets up to `known_version`, an earlier value of [`ImportCommit::write_set_version`].
+/// It omits the write sets and the filters up to `known_version`, which is that of an earlier `snapshot`.
 pub async fn read_later_writes<'a>(
     artifacts: &'a Artifacts,
     snapshot: &LoadedVersion,
@@ -231,8 +231,8 @@ pub async fn read_later_writes<'a>(
     max_filter_count: usize,
 ) -> Result<BoxStream<'a, Result<WriteSet>>> {
     let entries = LaterEntries::new(snapshot, commit);
-    let mut filter_batches =
-        Vec::from_iter(entries.pack_batches(max_filter_count).iter().map(|batch| batch.list_filters(0)));
+    let list_filters = |batch: &LaterEntries| batch.list_filters(known_version.unwrap_or(0));
+    let mut filter_batches = Vec::from_iter(entries.pack_batches(max_filter_count).iter().map(list_filters));
     let mut first_writes =
         read_delete_filters(artifacts, commit, filter_batches.pop().unwrap_or_default()).await?;
     entries.add_ids(&mut first_writes);

@@ -12,7 +12,7 @@ use pagevec_catalog::{EditInput, ImportRefusal, ManifestEdit, RunPositions};
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::{RowId, RunInfo, SelectMatch};
 use pagevec_serving::state::{
-    ConflictPolicy, ImportCommit, create_missing_job_error, find_import_commit, list_committed_imports,
+    ConflictPolicy, ImportCommit, create_missing_job_error, list_committed_imports,
 };
 use pagevec_serving::{Control, LoadedIndex, LoadedVersion};
 use rustc_hash::FxHashSet;
@@ -64,7 +64,7 @@ pub async fn publish_import(job: &Job, import: &BuiltImport) -> Result<()> {
         located_ids: FxHashSet::default(),
         replaced_validation_rows: Vec::new(),
         superseded_positions: RunPositions::new(),
-        write_set_version: None,
+        applied_version: None,
         checked_version: import.commit.version,
         conflict_counts: BTreeMap::new(),
     });
@@ -105,8 +105,8 @@ struct PreparedImport<'a> {
     replaced_validation_rows: Vec<SelectMatch>,
     /// The rows of the import that later writes overwrite or delete.
     superseded_positions: RunPositions,
-    /// The last write set that `superseded_positions` covers.
-    write_set_version: Option<u64>,
+    /// The last version whose writes `superseded_positions` covers.
+    applied_version: Option<u64>,
     /// The imports that were committed up to this version have been checked for conflicts with this one.
     checked_version: u64,
     /// The conflicts of those that have any, by job id.
@@ -119,7 +119,7 @@ impl<'a> PreparedImport<'a> {
         let (resolver, import_id) = (&self.job.resolver, self.import.import_id);
         let first_run_index = self.preview.tops.len() - self.import.output.runs.len();
         let runs = &self.preview.run_set.select_all_runs().skip_runs_before(first_run_index);
-        let mut batches = resolver.read_later_writes(snapshot, import_id, self.write_set_version).await?;
+        let mut batches = resolver.read_later_writes(snapshot, import_id, self.applied_version).await?;
         while let Some(writes) = batches.try_next().await? {
             if writes.is_ambiguous {
                 let refusal = ImportRefusal::AmbiguousWrites;
@@ -135,7 +135,7 @@ impl<'a> PreparedImport<'a> {
                 .insert_filter_matches(runs, writes.delete_filters, &mut self.superseded_positions)
                 .await?;
         }
-        self.write_set_version = find_import_commit(&snapshot.head, import_id)?.write_set_version;
+        self.applied_version = Some(snapshot.head.version);
         Ok(())
     }
 

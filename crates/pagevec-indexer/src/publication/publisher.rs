@@ -170,11 +170,13 @@ impl Publisher {
             return Ok(SwapOutcome::Outdated);
         }
         let rebase_edit = async { trial.rebase_edit(&base, resolve_edit(base.clone()).await?).await };
+        // The work of an import grows with the writes since its last attempt, so only delaying those guarantees its end.
+        let is_preemptible = !trial.is_import || preemption_delay < MAX_PREEMPTION_DELAY;
         let candidate = match trial.take_candidate(&base) {
             None => tokio::select! {
                 biased;
                 candidate = rebase_edit => candidate?,
-                () = self.wait_for_preemption(preemption_delay) => return Ok(SwapOutcome::Preempted),
+                () = self.wait_for_preemption(preemption_delay), if is_preemptible => return Ok(SwapOutcome::Preempted),
             },
             candidate => candidate,
         };

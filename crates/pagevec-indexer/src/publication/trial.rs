@@ -33,6 +33,7 @@ const ROWS_PER_CHANGED_ROW: u64 = 100;
 pub struct Trial<'a> {
     builder: &'a CandidateBuilder,
     pub base_manifest_id: Option<ArtifactId>,
+    pub is_import: bool,
     base_settings: SearchSettings,
     base_row_count: u64,
     /// Only the first attempt to publish uses it, so that another one has a newer `IndexChange::base_version`.
@@ -99,8 +100,10 @@ impl<'a> Trial<'a> {
         }
         let set_update = SetUpdate::new(set.clone(), &index.manifest, drawn_numbers, base.cursor.clone());
         let stored_set = outcome.store_set(builder, set, false).await?;
+        let is_import = matches!(resolved.kind, EditKind::Import { .. });
         let candidate = outcome.create_candidate(builder, snapshot, resolved, index.clone(), stored_set);
         Ok(Self {
+            is_import,
             builder,
             base_manifest_id: snapshot.index.manifest_id,
             base_settings: get_settings(snapshot),

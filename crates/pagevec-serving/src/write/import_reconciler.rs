@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Filter, SelectMode, SelectQuery, WriteRequest};
+use pagevec_index::{Filter, RowId, SelectMode, SelectQuery, WriteRequest};
 use pagevec_storage::{Priority, Store};
 
 use super::log_merge::MAX_PLAIN_DELETE_COUNT;
@@ -15,6 +15,7 @@ use crate::artifacts::Artifacts;
 use crate::later_writes::{LaterEntries, WriteSet, read_delete_filters};
 use crate::limits::Limits;
 use crate::namespace::Namespace;
+use crate::packing::pack_by_bytes;
 use crate::query::{ReadSet, read_records};
 use crate::segments::SegmentClient;
 use crate::state::{Head, find_import_commit};
@@ -22,8 +23,8 @@ use crate::versions::VersionCache;
 
 /// The ids of this many rows take at most 32 MiB.
 const MAX_HIDDEN_ROW_COUNT: usize = 65_536;
-/// The encoded delete filters that a swap evaluates. Decoded, they take up to 16 times as much.
-const MAX_LATE_FILTER_BYTES: u64 = 8 << 20;
+/// The encoded delete filters that a swap evaluates at once. Decoded, they take up to 16 times as much.
+const MAX_FILTER_BATCH_BYTES: u64 = 8 << 20;
 
 pub struct ImportReconciler {
     pub store: Store,
@@ -36,7 +37,7 @@ impl ImportReconciler {
     /// If `operation` publishes an import after `head`, returns the write that the same swap must commit. It deletes
     /// the imported rows that late filters match, and upserts those that the matches of filters would hide.
     ///
-    /// Fails with `InvalidInput` if the filters or their deletes are too many, which a newer base resolves, and with
+    /// Fails with `InvalidInput` if the deletes are too many, which a newer base resolves, and with
     /// `WriteBacklog` if the upserts are, which a flush resolves.
     pub(super) async fn reconcile_import(
         &self,
@@ -52,18 +53,10 @@ impl ImportReconciler {
         let open_artifacts = |priority| Artifacts::new(&self.store, &namespace.name, priority);
         let entries = LaterEntries::new(&snapshot, commit);
         let filters = entries.list_filters(change.base_version);
-        let filter_bytes: u64 = filters.iter().map(|filter| filter.extent.length).sum();
-        if filter_bytes > MAX_LATE_FILTER_BYTES {
-            let message = format!(
-                "the delete filters after version {} have {filter_bytes} bytes, and the limit is {MAX_LATE_FILTER_BYTES}",
-                change.base_version
-            );
-            return Err(Error::new(ErrorCode::InvalidInput, message));
-        }
-        let mut writes = read_delete_filters(&open_artifacts(Priority::Head), commit, filters).await?;
+        let mut writes = WriteSet::default();
         entries.add_ids(&mut writes);
-        let WriteSet { ids, delete_filters, matched_ids, .. } = writes;
-        if delete_filters.is_empty() && matched_ids.is_empty() {
+        let WriteSet { ids, matched_ids, .. } = writes;
+        if filters.is_empty() && matched_ids.is_empty() {
             return Ok(write);
         }
         let (schema, manifest_id) = (snapshot.get_schema(), Some(change.index.manifest_id));
@@ -74,21 +67,25 @@ impl ImportReconciler {
             let filter = Some(Filter::And(vec![filter.clone(), is_unnamed.clone()]));
             self.segment_client.select(&imported_runs, SelectQuery { filter, mode })
         };
-        // Each select that returns ids follows a count, which bounds its size.
-        let is_deleted = Filter::Or(delete_filters.clone());
-        if !delete_filters.is_empty() {
-            let match_count = select_imported_rows(&is_deleted, SelectMode::Count).await?.count;
-            if match_count > max_count as u64 {
+        let exclude_deleted =
+            |filter, deletes: &[RowId]| Filter::And(vec![filter, !Filter::id_in(deletes.to_vec())]);
+        // No write is committed meanwhile, so further filters cannot keep the import unpublished.
+        for batch in pack_by_bytes(filters, MAX_FILTER_BATCH_BYTES, |filter| filter.extent.length) {
+            let writes = read_delete_filters(&open_artifacts(Priority::Head), commit, batch).await?;
+            let is_deleted = exclude_deleted(Filter::Or(writes.delete_filters), &write.deletes);
+            // Each select that returns ids follows a count, which bounds its size.
+            let limit = select_imported_rows(&is_deleted, SelectMode::Count).await?.count as usize;
+            let match_count = write.deletes.len() + limit;
+            if match_count > max_count {
                 let message =
                     format!("delete filters match {match_count} imported rows, and the limit is {max_count}");
                 return Err(Error::new(ErrorCode::InvalidInput, message));
             }
-            let limit = match_count as usize;
-            let mode = SelectMode::Ids { limit, uses_digests: limit > MAX_PLAIN_DELETE_COUNT };
-            write.deletes = select_imported_rows(&is_deleted, mode).await?.ids.iter().collect();
+            let mode = SelectMode::Ids { limit, uses_digests: match_count > MAX_PLAIN_DELETE_COUNT };
+            write.deletes.extend(select_imported_rows(&is_deleted, mode).await?.ids.iter());
         }
         if !matched_ids.is_empty() {
-            let is_hidden = Filter::And(vec![Filter::id_in(matched_ids), !is_deleted]);
+            let is_hidden = exclude_deleted(Filter::id_in(matched_ids), &write.deletes);
             let match_count = select_imported_rows(&is_hidden, SelectMode::Count).await?.count;
             let create_backlog_error = || {
                 let message =

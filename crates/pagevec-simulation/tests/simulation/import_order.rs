@@ -10,9 +10,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use pagevec_catalog::{format_part_key, get_nonce, make_artifact_id, parse_artifact_id};
-use pagevec_index::{RowId, Value};
-use pagevec_node::{ConflictPolicy, ErrorCode, ImportStatus, LookupRequest, PublicationKind, Result};
+use pagevec_index::{Filter, RowId, Value};
+use pagevec_node::{ConflictPolicy, ErrorCode, ImportStatus, LookupRequest, Node, PublicationKind, Result};
 use pagevec_simulation::{Access, Interception, Row, Simulation, StoreFaults, Topology, Write, run_scenario};
+use tokio::time::sleep;
 
 use crate::{INDEXERS, NAME, SCOPE, SHAPE, count_publications, delete_rows};
 
@@ -299,6 +300,41 @@ fn delete_filter_during_the_publication_applies_only_to_earlier_imports() {
 #[test]
 fn large_delete_filter_during_the_publication_repeats_the_manifest_edit() {
     check_delete_filter_during_publication(3, 2);
+}
+
+#[test]
+fn delete_filters_of_any_size_during_the_publication_do_not_repeat_it() {
+    run_scenario(create_topology(), async |simulation| {
+        write_rows(&simulation, 0..10, 5).await;
+        let mut expected = generate_rows(&simulation, 0..40, 4);
+        let job_id = upload_import(&simulation, &[&expected]).await;
+        let publication = stop_import_publication(&simulation, job_id).await;
+        fail_flushes(&simulation);
+        simulation.disable_model();
+        // Each filter has over 4 MiB, and the first and the last one match the same rows.
+        for group in [1, 2, 1] {
+            let mut request = Write { deleted_group: Some(group), ..Write::default() }.create_request(SHAPE);
+            let padding = Filter::id_in(
+                (1..600_000).map(|index: u64| index.wrapping_mul(0x9e37_79b9_7f4a_7c15).into()).collect(),
+            );
+            request.delete_filter = request.delete_filter.map(|filter| Filter::Or(vec![filter, padding]));
+            simulation.call_node(0, async move |node| node.write(&SCOPE, request).await).await.unwrap();
+            expected.retain(|_, row| row.group != group);
+        }
+        assert!(simulation.list_objects(NAME).values().sum::<usize>() > 12 << 20);
+        drop(publication);
+        while !matches!(get_status(&simulation, job_id).await.unwrap(), ImportStatus::Done { .. }) {
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(simulation.get_event_count("rebased import"), 0);
+        assert_rows(&simulation, &expected).await;
+        simulation.set_store_faults(StoreFaults::default());
+        let describe = async |node: Arc<Node>| node.describe_namespace(&SCOPE).await;
+        while !simulation.call_node(0, describe).await.unwrap().is_settled {
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_rows(&simulation, &expected).await;
+    });
 }
 
 /// The publication adds a third log entry unless its deletes exceed `max_filter_delete_count`.

@@ -259,18 +259,26 @@ fn flush_leaves_the_rest_of_a_slow_recall_check_to_a_validation_job() {
 /// The model checks the ground truth of each publication.
 #[test]
 fn import_with_a_slow_rebase_and_pending_ground_truth_is_published_between_continuous_flushes() {
+    // The build and the trial take 45 s, and each of up to five preemptions another 10 s.
+    check_import_beside_flushes(Duration::from_millis(300), Duration::from_secs(150));
+}
+
+#[test]
+fn import_whose_rebase_exceeds_the_longest_preemption_delay_is_published() {
+    check_import_beside_flushes(Duration::from_millis(1200), Duration::from_secs(600));
+}
+
+fn check_import_beside_flushes(response_delay: Duration, publication_timeout: Duration) {
     let mut topology = create_topology();
     (topology.indexer.max_probe_count, topology.indexer.max_run_row_count) = (512, 5_000);
     (topology.indexer.min_segment_row_count, topology.indexer.ground_truth_scan_bytes) = (1_000, 0);
     (topology.indexer.flush_interval, topology.limits.max_exact_bytes) = (Some(Duration::ZERO), 0);
-    run_scenario(topology, async |simulation| {
+    run_scenario(topology, async move |simulation| {
         index_rows(&simulation, 0, 0..400).await;
-        let response_delay = Duration::from_millis(300);
         simulation.set_store_faults(StoreFaults { response_delay, ..StoreFaults::default() });
         let import_rows = async {
             commit_import(&simulation, 400..4_096).await;
-            // The build and the trial take 45 s, and each of up to five preemptions another 10 s.
-            sleep(Duration::from_secs(150)).await;
+            sleep(publication_timeout).await;
             assert!(!simulation.get_head(NAME).finished_imports.is_empty());
         };
         write_during(&simulation, &Cell::new(0), import_rows).await;
