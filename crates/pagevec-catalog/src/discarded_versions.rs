@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use crate::{HISTORY_FEATURE, Head, Pin};
 
-/// Bounds the size of the head. Beyond it, the versions between the two oldest ranges count as discarded too.
-const MAX_RANGE_COUNT: usize = 16;
+/// Bounds the size of the head. Beyond it, the oldest versions between two ranges count as discarded too, except those
+/// around one of [`Head::finished_imports`].
+const MAX_RANGE_COUNT: usize = 256;
 
 impl<S, I> Head<S, I> {
     /// Returns whether a restore has undone the writes of `version`.
@@ -19,9 +20,14 @@ impl<S, I> Head<S, I> {
         let overlapping = ranges.extract_if(.., |range| range.end > kept_version);
         let start = overlapping.map(|range| range.start).fold(kept_version + 1, u64::min);
         ranges.push(start..self.version);
-        if ranges.len() > MAX_RANGE_COUNT {
-            let Range { start, .. } = ranges.remove(0);
-            ranges[0].start = start;
+        let has_no_import = |[older, newer]: &[Range<u64>; 2]| {
+            self.finished_imports.iter().all(|(_, version)| !(older.end..newer.start).contains(version))
+        };
+        if ranges.len() > MAX_RANGE_COUNT
+            && let Some(index) = ranges.array_windows().position(has_no_import)
+        {
+            let Range { start, .. } = ranges.remove(index);
+            ranges[index].start = start;
         }
         self.features.writer.insert(HISTORY_FEATURE.to_owned());
     }
@@ -53,12 +59,13 @@ mod tests {
         restored
             .restore_discarded_versions(&Pin { original_version: Some(4), ..Pin::new(5, None, 0) }, &head);
         assert_eq!(list_discarded(&restored), Vec::from_iter(1..10));
-        for version in (20..400).step_by(10) {
+        head.finished_imports.push_back((22, 25));
+        for version in (20..4000).step_by(10) {
             head.version = version;
             head.discard_versions_after(version - 2);
         }
         assert_eq!(head.discarded_versions.len(), MAX_RANGE_COUNT);
-        assert!((19..399).step_by(10).all(|version| head.is_version_discarded(version)));
-        assert!(!head.is_version_discarded(5) && !head.is_version_discarded(385));
+        assert!((19..3999).step_by(10).all(|version| head.is_version_discarded(version)));
+        assert!([5, 25, 3005, 3985].iter().all(|&version| !head.is_version_discarded(version)));
     }
 }

@@ -121,8 +121,14 @@ impl RestoreChange {
                         &format!("has lost the snapshot {:?} to a recovery", lost.name),
                     ));
                 }
-                head.restore_history(history, find_restore(name, head, restore_id)?.backup_version);
-                head.discard_versions_after(0);
+                let backup_version = find_restore(name, head, restore_id)?.backup_version;
+                // Only the marks prove that the versions of the backup are those of this head, and so have its writes.
+                let own_history = head.get_history();
+                let is_ancestor = !history.backup_marks.is_empty()
+                    && history.backup_marks.iter().all(|&mark| own_history.has_mark(mark))
+                    && !head.skipped_versions.iter().any(|versions| versions.contains(&backup_version));
+                head.restore_history(history, backup_version);
+                head.discard_versions_after(if is_ancestor { backup_version } else { 0 });
                 head.restore = None;
                 head.finished_restore_id = Some(restore_id);
                 head.created_at_ms = created_at_ms;

@@ -185,3 +185,20 @@ async fn a_backup_of_format_1_is_continued() {
     assert!(list_packs(&directory).is_superset(&packs));
     assert!(restore_content(&directory).await == target.read_content().await);
 }
+
+#[tokio::test]
+async fn the_key_of_a_write_that_the_restored_backup_has_repeats_its_result() {
+    let (source, directory) = (Deployment::start_empty().await, create_directory());
+    let delete_row = |id: u64| {
+        let request = source.node.api.create_request(Method::POST, "/v2/namespaces/docs");
+        Reply::receive(request.header("idempotency-key", id).json(&json!({"deletes": [id]})))
+    };
+    source.write_rows("docs", json!({"upsert_rows": create_rows(0..10)})).await;
+    let first_result = delete_row(1).await.expect_success();
+    expect_success(&mut source.create_command("backup", &directory)).await;
+    delete_row(2).await.expect_success();
+    source.delete_namespace("docs").await;
+    expect_success(source.create_command("restore", &directory).args(UNDO_FLAGS)).await;
+    assert_eq!(delete_row(1).await.expect_success()["index_version"], first_result["index_version"]);
+    delete_row(2).await.expect_error(409, "write_discarded", "a restore has replaced the rows");
+}
