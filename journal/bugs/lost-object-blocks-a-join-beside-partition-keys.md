@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None. A simulation test also passed without the fix, and was dropped. With the tester's script, the node is ready in 1 s.
+**Test.** `a_lost_object_keeps_no_joining_node_unready_while_a_key_is_active`. With the tester's script, the node is ready in 1 s.

@@ -47,5 +47,5 @@ pub use selections::{ExportOptions, SelectionReport};
 pub use simulation::Simulation;
 pub use table::{Row, Shape};
 pub use topology::Topology;
-pub use workload::{run_seed, run_seed_with_labels, run_seed_with_promotions};
+pub use workload::{run_seed, run_seed_with_labels, run_seed_with_promotions, run_seed_with_restores};
 pub use write::{Condition, Patch, Write};

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use clap::Parser;
-use pagevec_simulation::{LabelMode, run_seed_with_labels, run_seed_with_promotions};
+use pagevec_simulation::{LabelMode, run_seed_with_labels, run_seed_with_promotions, run_seed_with_restores};
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -34,6 +34,9 @@ struct Arguments {
     /// Add a standby fleet, and promote either fleet at random times
     #[arg(long, conflicts_with = "text_filters")]
     promotions: bool,
+    /// Replace a namespace by backups during the requests
+    #[arg(long, conflicts_with_all = ["promotions", "text_filters"])]
+    restores: bool,
 }
 
 fn write_virtual_time(writer: &mut Writer<'_>) -> std::fmt::Result {
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
     let label_mode = if arguments.text_filters { LabelMode::Indexed } else { LabelMode::Absent };
     let run_seed = |seed| match arguments.promotions {
         true => run_seed_with_promotions(seed),
+        false if arguments.restores => run_seed_with_restores(seed),
         false => run_seed_with_labels(seed, label_mode),
     };
     let run_seeds = || {

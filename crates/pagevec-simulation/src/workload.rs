@@ -4,6 +4,7 @@ mod filter_bursts;
 mod partition_key;
 mod purges;
 mod repetitions;
+mod restores;
 mod settings;
 
 use std::collections::BTreeSet;
@@ -61,15 +62,31 @@ pub fn run_seed(seed: u64) -> Result<Report, String> {
 
 /// Like [`run_seed`]. With [`LabelMode::Indexed`], all filters are text filters.
 pub fn run_seed_with_labels(seed: u64, label_mode: LabelMode) -> Result<Report, String> {
-    run_workload(seed, label_mode, false)
+    run_workload(seed, label_mode, None)
 }
 
 /// Like [`run_seed`], with two fleets. The clients and the faults reach both, and either is promoted at random times.
 pub fn run_seed_with_promotions(seed: u64) -> Result<Report, String> {
-    run_workload(seed, LabelMode::Absent, true)
+    run_workload(seed, LabelMode::Absent, Some(OperatorTask::Promotions))
 }
 
-fn run_workload(seed: u64, label_mode: LabelMode, has_standby: bool) -> Result<Report, String> {
+/// Like [`run_seed`], with an operator who replaces a namespace by backups while the clients use it.
+pub fn run_seed_with_restores(seed: u64) -> Result<Report, String> {
+    run_workload(seed, LabelMode::Absent, Some(OperatorTask::Restores))
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum OperatorTask {
+    Promotions,
+    Restores,
+}
+
+fn run_workload(
+    seed: u64,
+    label_mode: LabelMode,
+    operator_task: Option<OperatorTask>,
+) -> Result<Report, String> {
+    let has_standby = operator_task == Some(OperatorTask::Promotions);
     let create_topology = |random: &_| {
         let mut topology = draw_topology(random);
         topology.indexer.purge_relisting_delay = PURGE_RELISTING_DELAY;
@@ -140,6 +157,9 @@ fn run_workload(seed: u64, label_mode: LabelMode, has_standby: bool) -> Result<R
         }
         if simulation.topology.mirror_location.is_some() {
             tasks.spawn(simulation.clone().inject_mirror_faults(end));
+        }
+        if operator_task == Some(OperatorTask::Restores) {
+            tasks.spawn(simulation.clone().restore_backups_until(NAMES[0], end, max_id));
         }
         tasks.join_all().await;
         let delayed_attempts = std::mem::take(&mut *simulation.delayed_attempts.lock());

@@ -1,8 +1,10 @@
 //! The work and the memory of requests that a filter confines to a few values of the partition key.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pagevec_catalog::{format_part_key, parse_artifact_id};
 use pagevec_index::{
     AttributeSchema, Attributes, Filter, Operator, PartId, Patch, Ranking, RowBatch, RowId, ScalarType,
     SchemaUpdate, SearchRequest, Value, VersionSide, WriteRequest,
@@ -10,6 +12,7 @@ use pagevec_index::{
 use pagevec_node::{
     ErrorCode, LookupRequest, NodeConfig, ReadQuota, ReadRequest, ReadResult, RowSelection, TextSearchRequest,
 };
+use pagevec_storage::{Environment, Priority, Store};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -223,6 +226,34 @@ async fn only_keys_with_traffic_or_a_hint_stay_in_memory_across_compactions_and_
         old_node.stop();
     }
     assert_eq!(count_demand_loads(&deployment, 0).await + count_demand_loads(&deployment, 7).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_object_keeps_no_joining_node_unready_while_a_key_is_active() {
+    let configure = |config: &mut NodeConfig| {
+        configure_node(config);
+        config.indexer.max_run_part_bytes = 4096;
+    };
+    let deployment = Deployment::start_empty(RowId::from, configure).await;
+    deployment.write_and_index(create_upsert(0..ROW_COUNT)).await;
+    search_ids(&deployment, &select_key(0)).await;
+    sleep(IDLE_DURATION).await;
+    // The last part of a run has its top layer, without which the node would load nothing of the namespace.
+    let store = Store::new(deployment.bucket.clone(), Environment::simulated(9));
+    let keys = Vec::from_iter(
+        store.list("", None, None, Priority::Head).await.unwrap().into_iter().map(|entry| entry.key),
+    );
+    let ids = BTreeSet::from_iter(keys.iter().filter_map(|key| parse_artifact_id(key)));
+    for id in ids {
+        let part_count = keys.iter().filter(|key| parse_artifact_id(key) == Some(id)).count() as u32;
+        store
+            .delete((0..part_count - 1).map(|part| format_part_key(NAME, id, part)).collect())
+            .await
+            .unwrap();
+    }
+    let node = deployment.start_node(3).await;
+    sleep(Duration::from_secs(20)).await;
+    assert!(node.is_ready());
 }
 
 #[tokio::test(start_paused = true)]

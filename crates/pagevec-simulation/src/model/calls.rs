@@ -147,8 +147,12 @@ impl NamespaceModel {
     /// Returns the mutations other than writes and restores whose effect distinguishes `version` from its base.
     pub fn list_control_effects(&self, version: u64) -> Vec<Mutation> {
         let (base, head) = (self.retention.get_head(version - 1), self.retention.get_head(version));
-        if base.restore.is_some() {
-            return Vec::new();
+        if base.restore.or(head.restore).is_some() {
+            let is_purged = head.purge.requested_version == version;
+            let is_deleted = head.deleted_at_ms != base.deleted_at_ms;
+            let effects =
+                [is_purged.then_some(Mutation::Purge), is_deleted.then_some(Mutation::DeleteNamespace)];
+            return effects.into_iter().flatten().collect();
         }
         let mut effects =
             Vec::from_iter(subtract_snapshots(head, base).map(|(name, _)| Mutation::CreateSnapshot(name)));

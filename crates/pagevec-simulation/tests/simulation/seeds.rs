@@ -2,11 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use pagevec_simulation::{LabelMode, run_seed, run_seed_with_labels, run_seed_with_promotions};
+use pagevec_simulation::{
+    LabelMode, run_seed, run_seed_with_labels, run_seed_with_promotions, run_seed_with_restores,
+};
 
 const SEED_COUNT: u64 = 450;
 const TEXT_SEED_COUNT: u64 = 24;
 const PROMOTION_SEED_COUNT: u64 = 12;
+const RESTORE_SEED_COUNT: u64 = 24;
 
 /// Runs the seeds `0..seed_count` on all cores.
 fn map_seeds<T: Send>(seed_count: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
@@ -160,4 +163,17 @@ fn seed_replays_exactly() {
         report.trace_hash
     });
     assert_eq!(BTreeSet::from_iter(trace_hashes).len(), 20);
+}
+
+#[test]
+fn random_seeds_keep_every_invariant_with_restores() {
+    let reports = map_seeds(RESTORE_SEED_COUNT, |seed| {
+        run_seed_with_restores(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+    });
+    for event in ["finished restore", "interrupted restore", "search for purged vectors"] {
+        assert!(
+            reports.iter().any(|report| report.event_counts.contains_key(event)),
+            "no seed reaches {event:?}"
+        );
+    }
 }
