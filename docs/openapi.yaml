@@ -846,6 +846,7 @@ components:
               export_id: {type: integer}
               index_version: {type: integer}
               part_count: {type: integer}
+              digest_key: {type: string, description: A secret of this export. pagevec export hashes the snapshot's name with it}
               since:
                 description: The snapshot of a selection with since
                 type: object

@@ -6,7 +6,7 @@
 
 **Cause.** The text was split at each comma, and `0512` parsed as a number.
 
-**Fix.** Text without a point is refused if it has a leading zero, `-0` and a possible fraction after each negative number, a space after every second comma, or pairs of one digit and a number above 255. Refusing all text whose parts pair up would refuse every `uint8` vector.
+**Fix.** Text without a point is refused if it has a leading zero, `-0` and a possible fraction after each negative number, a space after every second comma, or pairs of one digit and a number, of which one is above 255. Refusing all text whose parts pair up would refuse every `uint8` vector.
 
 **Cost.** One more pass over vectors without a point.
 

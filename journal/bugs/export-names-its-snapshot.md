@@ -6,8 +6,8 @@
 
 **Cause.** A resumed export reads that entry to recognize a snapshot that was released since.
 
-**Fix.** A directory export records the SHA-256 of the export id and the name instead. A recipient can still confirm a name that it has guessed exactly. Omitting the entry would let a misspelled `--snapshot` resume another snapshot's export.
+**Fix.** A directory export records the SHA-256 of a key and the name instead. The first key was the export id, with which a recipient could confirm a guessed name. It now derives from the cluster's secret, and only the description of the open export has it. Omitting the entry would let a misspelled `--snapshot` resume another snapshot's export.
 
-**Cost.** None. The old entry is still read.
+**Cost.** One field in the description of an export. The old entries are still read.
 
-**Test.** `the_files_of_an_export_do_not_name_its_snapshot`, `a_directory_export_resumes_after_the_release_of_its_snapshot`.
+**Test.** `the_files_of_a_directory_export_confirm_no_guessed_snapshot_name`, `the_files_of_an_export_do_not_name_its_snapshot`, `a_directory_export_resumes_after_the_release_of_its_snapshot`.

@@ -8,8 +8,8 @@
 
 **Fix.** Each import also stores receipts for its rows with the smallest hashes. See [overlapping imports](../overlapping-imports.md).
 
-**Open.** A small overlap can miss the samples. A row with another vector cannot be told from an intended update.
+**Open.** A small overlap can miss the samples. Other vectors are recognized only [for the same ids](import-with-new-vectors-undoes-deletes.md).
 
 **Cost.** Up to 32 more receipts for an import, or 2 for each file. An overlapping file needs a confirmation after any write.
 
-**Test.** `a_file_that_overlaps_an_earlier_import_needs_a_confirmation_only_after_a_write`. `a_file_with_other_vectors_keeps_a_delete` is expected to fail.
+**Test.** `a_file_that_overlaps_an_earlier_import_needs_a_confirmation_only_after_a_write`.

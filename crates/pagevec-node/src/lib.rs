@@ -22,7 +22,7 @@ pub use pagevec_indexer::{
     ExportDescription, ImportStatus, IndexerConfig, MatchingReceipts, RecallSample, RowSelection,
     SelectionDescription,
 };
-pub use pagevec_serving::state::ConflictPolicy;
+pub use pagevec_serving::state::{ConflictPolicy, Head};
 pub use pagevec_serving::{
     BackupReceipts, BackupSnapshot, BackupStatus, BatchOutcome, Control, CountOutcome, DeletionOutcome,
     FoundRow, GroupCount, GroupCountRequest, GroupKey, GroupLimit, IdempotencyLimits, ImportRequest, Limits,

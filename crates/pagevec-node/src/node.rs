@@ -337,6 +337,12 @@ impl Node {
         find_import(head, job_id).ok().filter(|import| import.commit.is_none())
     }
 
+    /// Returns the schema of each committed import of `head`.
+    pub fn list_pending_schemas(head: &Head) -> impl Iterator<Item = &Schema> {
+        pagevec_serving::state::list_committed_imports(head)
+            .filter_map(|(job_id, _)| find_import(head, job_id).ok()?.schema.as_ref())
+    }
+
     /// Returns the schema of `head` after the publication of its committed imports.
     pub fn compute_future_schema(head: &Head) -> Result<Option<Schema>> {
         Ok(pagevec_serving::merge_pending_schemas(head)?.or_else(|| head.schema.clone()))

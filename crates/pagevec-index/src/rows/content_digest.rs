@@ -30,10 +30,15 @@ impl ContentDigest {
 
     /// Returns the terms of [`Self::from_rows`].
     pub fn hash_each_row(rows: &RowBatch) -> impl Iterator<Item = Self> {
-        Self::compute_hashes(rows, |id| match id {
-            RowId::Text(text) => text.parse::<Uuid>().map_or_else(|_| text.clone(), String::from),
-            _ => id.to_string(),
-        })
+        Self::compute_hashes(rows, format_id)
+    }
+
+    /// Hashes only the ids of `rows`.
+    pub fn from_ids(rows: &RowBatch) -> Self {
+        let hash_id = |id| {
+            *blake3::hash(format_id(id).as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes")
+        };
+        rows.ids.iter().map(|id| Self(u128::from_le_bytes(hash_id(id)))).sum()
     }
 
     /// Hashes only the vectors of `rows`.
@@ -60,6 +65,13 @@ impl ContentDigest {
             hasher.finalize_xof().fill(&mut row_hash);
             Self(u128::from_le_bytes(row_hash))
         })
+    }
+}
+
+fn format_id(id: &RowId) -> String {
+    match id {
+        RowId::Text(text) => text.parse::<Uuid>().map_or_else(|_| text.clone(), String::from),
+        _ => id.to_string(),
     }
 }
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use pagevec_index::{AttributeSchema, Schema};
-use pagevec_node::{Node, Scope, WriteIdentity};
+use pagevec_node::{Head, Node, Scope, WriteIdentity};
 
 use crate::http::{Action, ApiError, ApiState, Authorization};
 
@@ -35,9 +35,7 @@ async fn authorize_attributes(
         return Ok(());
     };
     let head = state.node.get_retention_service().confirm_head(scope.get_namespace()).await?;
-    // The imports of a restore bring the schemas of the backup's versions.
-    let schema = Node::compute_future_schema(&head)?.filter(|_| head.restore.is_none());
-    check_attributes(schema.as_ref(), attributes, denial)
+    check_future_schema(&head, attributes, denial)
 }
 
 /// Like [`authorize_attributes`], for all that the import has declared. The namespace can have got an attribute since.
@@ -51,11 +49,12 @@ pub(super) async fn authorize_commit(
         return Ok(());
     };
     let head = state.node.get_retention_service().confirm_head(scope.get_namespace()).await?;
-    let schema = Node::compute_future_schema(&head)?.filter(|_| head.restore.is_none());
-    let schema = schema.as_ref();
     let Some(import) = Node::find_uploading_import(&head, job_id) else { return Ok(()) };
-    check_attributes(schema, &import.declaration.attributes, denial.clone())?;
-    import.schema.as_ref().map_or(Ok(()), |imported| check_attributes(schema, &imported.attributes, denial))
+    check_possible_schemas(&head, &import.declaration.attributes, denial.clone())?;
+    import
+        .schema
+        .as_ref()
+        .map_or(Ok(()), |imported| check_possible_schemas(&head, &imported.attributes, denial))
 }
 
 /// Like [`authorize_attributes`], for the schema that a copy of `source` declares.
@@ -71,6 +70,36 @@ pub async fn authorize_copy(
     let head = state.node.get_retention_service().confirm_head(source.get_namespace()).await?;
     let Some(schema) = &head.schema else { return Ok(()) };
     authorize_attributes(state, scope, authorization, &schema.attributes).await
+}
+
+/// Checks the schema after the publication of the committed imports.
+fn check_future_schema(
+    head: &Head,
+    attributes: &BTreeMap<String, AttributeSchema>,
+    denial: ApiError,
+) -> Result<(), ApiError> {
+    // The imports of a restore bring the schemas of the backup's versions.
+    let schema = Node::compute_future_schema(head)?.filter(|_| head.restore.is_none());
+    check_attributes(schema.as_ref(), attributes, denial)
+}
+
+/// Like [`check_future_schema`], and also checks the schemas that remain if committed imports are cancelled.
+fn check_possible_schemas(
+    head: &Head,
+    attributes: &BTreeMap<String, AttributeSchema>,
+    denial: ApiError,
+) -> Result<(), ApiError> {
+    check_future_schema(head, attributes, denial.clone())?;
+    let Some(current) = head.schema.as_ref().filter(|_| head.restore.is_none()) else { return Ok(()) };
+    // A provisional namespace ends with its imports.
+    check_attributes(Some(current).filter(|_| !head.is_provisional), attributes, denial.clone())?;
+    Node::list_pending_schemas(head).try_for_each(|pending| {
+        let mut attributes = attributes.clone();
+        attributes.retain(|name, _| {
+            pending.attributes.contains_key(name) && !current.attributes.contains_key(name)
+        });
+        check_attributes(Some(pending), &attributes, denial.clone())
+    })
 }
 
 fn check_attributes(

@@ -126,9 +126,9 @@ pub fn find_metadata<'a>(metadata: &'a FileMetaData, key: &str) -> Option<&'a st
 }
 
 /// Lets a resumed export recognize its snapshot. The name can describe a legal hold, which the recipient of the files
-/// must not learn.
-pub fn compute_snapshot_digest(export_id: u64, snapshot_name: &str) -> String {
-    let digest = Sha256::digest(format!("{export_id} {snapshot_name}"));
+/// must not learn, so `key` is the export's `digest_key`. It is the export id for the files of earlier releases.
+pub fn compute_snapshot_digest(key: impl std::fmt::Display, snapshot_name: &str) -> String {
+    let digest = Sha256::digest(format!("{key} {snapshot_name}"));
     digest.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 

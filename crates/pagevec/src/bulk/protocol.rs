@@ -143,6 +143,9 @@ pub struct ExportResponse {
     pub export_id: u64,
     pub index_version: u64,
     pub part_count: u32,
+    /// A secret of this export, which no file has. Releases up to 0.3.0 send none.
+    #[serde(default)]
+    pub digest_key: Option<String>,
     #[serde(flatten)]
     pub schema: WireSchema,
 }

@@ -286,12 +286,15 @@ async fn abort_import(
     Ok(Json(json!({"status": "OK"})))
 }
 
-fn describe_export(export: ExportDescription) -> Json<ExportResponse> {
+fn describe_export(state: &ApiState, scope: &Scope, export: ExportDescription) -> Json<ExportResponse> {
     let ExportDescription { job_id, version, part_count, schema } = export;
     Json(ExportResponse {
         export_id: job_id,
         index_version: version,
         part_count,
+        digest_key: Some(
+            state.node.compute_bucket_id(&format!("export {job_id} of {}", scope.get_namespace())),
+        ),
         schema: WireSchema::new(&schema),
     })
 }
@@ -328,7 +331,7 @@ async fn begin_export(
     }
     let export = service.open_export(scope.get_namespace(), control, identity).await?;
     let details = AuditDetails { job_id: Some(export.job_id), ..AuditDetails::from_version(export.version) };
-    Ok(details.attach_to(describe_export(export)))
+    Ok(details.attach_to(describe_export(&state, &scope, export)))
 }
 
 #[derive(Deserialize)]
@@ -354,7 +357,7 @@ async fn get_export(
     Authorized(scope): Authorized,
     path: JobPath,
 ) -> Result<Json<ExportResponse>, ApiError> {
-    Ok(describe_export(state.node.get_export(&scope, parse_job_path(path)?.job_id).await?))
+    Ok(describe_export(&state, &scope, state.node.get_export(&scope, parse_job_path(path)?.job_id).await?))
 }
 
 /// A response body that counts toward the memory pool until it has been sent.
@@ -421,7 +424,7 @@ async fn describe_selection(
     let service = state.node.get_export_service();
     let SelectionDescription { target, base } =
         service.describe_selection(scope.get_namespace(), job_id, &selection).await?;
-    let Json(export) = describe_export(target);
+    let Json(export) = describe_export(&state, &scope, target);
     let since = base.map(|base| SinceResponse { index_version: base.version, part_count: base.part_count });
     Ok(Json(SelectionResponse { export, since }))
 }

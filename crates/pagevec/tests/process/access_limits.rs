@@ -2,10 +2,9 @@
 
 use reqwest::Method;
 use serde_json::json;
-use sha2::{Digest, Sha256};
 
 use crate::access::{KeyedNode, create_entry};
-use crate::support::{Node, Reply, create_command, start_store, wait_until};
+use crate::support::{Node, Reply, start_store, wait_until};
 
 #[tokio::test]
 #[should_panic(expected = "the repetition has restored the deleted row")]
@@ -67,26 +66,4 @@ async fn a_purge_erases_an_id_from_the_audit_records() {
     })
     .await;
     assert!(!node.read_log().contains("privileged-17"), "an audit record has the id of the purged row");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the file confirms a guessed snapshot name")]
-async fn the_files_of_a_directory_export_confirm_no_guessed_snapshot_name() {
-    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-    let node = Node::start(&store, &["--role", "query"]).await;
-    node.api.upsert_row("docs", 1).await.expect_success();
-    let request = node.api.create_request(Method::POST, "/v1/namespaces/docs/snapshots");
-    Reply::receive(request.json(&json!({"name": "hold-2026"}))).await.expect_success();
-    let mut command = create_command();
-    command.args(["export", "--url", &node.api.url, "--namespace", "docs", "--snapshot", "hold-2026"]);
-    let output_directory = directory.path().join("rows/");
-    assert!(command.arg(&output_directory).output().await.unwrap().status.success());
-    let mut paths = std::fs::read_dir(output_directory).unwrap().map(|entry| entry.unwrap().path());
-    let path = paths.find(|path| path.extension().is_some_and(|extension| extension == "parquet")).unwrap();
-    let text = String::from_utf8_lossy(&std::fs::read(path).unwrap()).into_owned();
-    for export_id in 0..100 {
-        let digest = Sha256::digest(format!("{export_id} hold-2026"));
-        let digits = String::from_iter(digest.iter().map(|byte| format!("{byte:02x}")));
-        assert!(!text.contains(&digits), "the file confirms a guessed snapshot name");
-    }
 }

@@ -282,6 +282,26 @@ async fn an_import_needs_the_action_schema_to_change_an_option() {
 }
 
 #[tokio::test]
+async fn an_import_needs_the_action_schema_to_repeat_the_option_of_an_unpublished_one() {
+    let declare = |filterable| json!({"schema": {"matter": {"type": "string", "filterable": filterable}}});
+    // The filterable attribute is in the namespace, or only in another import.
+    for is_stored in [true, false] {
+        let node = KeyedNode::start(create_loader_entries(), &["--role", "query"]).await;
+        if is_stored {
+            write_row(&node.admin).await;
+        }
+        for filterable in [true, false] {
+            let commit_path = upload_import(&node.admin, declare(filterable)).await;
+            post_json(&node.admin, &commit_path, json!({"part_count": 1})).await.expect_success();
+        }
+        let loader = node.create_client("loader");
+        let commit_path = upload_import(&loader, declare(false)).await;
+        let reply = post_json(&loader, &commit_path, json!({"part_count": 1})).await;
+        reply.expect_error(403, "forbidden", "lacks the action schema");
+    }
+}
+
+#[tokio::test]
 async fn a_copy_needs_the_action_schema_to_change_an_option() {
     let node =
         KeyedNode::start(json!([create_entry("copier", json!({"actions": ["import", "export"]}))]), &[])

@@ -79,9 +79,9 @@ pub fn create_parquet_file<W: Write + Send>(
         KeyValue::new(INDEX_VERSION_KEY.to_owned(), export.index_version.to_string()),
         KeyValue::new(EXPORT_ID_KEY.to_owned(), export.export_id.to_string()),
     ];
-    // The digest confirms a guessed name, and only the resumption of a directory export needs it.
+    // Only the resumption of a directory export needs the digest.
     let snapshot_digest = (options.snapshot_name.as_ref().filter(|_| file_name.is_some()))
-        .map(|name| compute_snapshot_digest(export.export_id, name));
+        .and_then(|name| Some(compute_snapshot_digest(export.digest_key.as_ref()?, name)));
     metadata.extend(snapshot_digest.map(|digest| KeyValue::new(SNAPSHOT_DIGEST_KEY.to_owned(), digest)));
     metadata.extend(
         options.since_version.map(|version| KeyValue::new(SINCE_VERSION_KEY.to_owned(), version.to_string())),

@@ -425,8 +425,10 @@ impl ExportJob {
             None => {
                 let find_digest =
                     move || Ok(files.iter().find_map(|file| read_manifest(file).ok()??.snapshot_digest));
-                run_until_stopped(self.stop_signal.clone(), run_blocking(find_digest)).await?
-                    == Some(compute_snapshot_digest(self.export.export_id, name))
+                let digest = run_until_stopped(self.stop_signal.clone(), run_blocking(find_digest)).await?;
+                let mut keys =
+                    self.export.digest_key.iter().cloned().chain([self.export.export_id.to_string()]);
+                keys.any(|key| digest == Some(compute_snapshot_digest(key, name)))
             }
         };
         ensure!(

@@ -65,7 +65,7 @@ fn has_decimal_commas(components: &str) -> bool {
     // Quantized components are at most 255.
     let has_long_fractions = || {
         pairs.iter().all(|[integer, _]| integer.trim_start_matches('-').len() == 1)
-            && pairs.iter().filter(|[_, fraction]| fraction.parse::<u8>().is_err()).count() > 1
+            && pairs.iter().any(|[_, fraction]| fraction.parse::<u8>().is_err())
     };
     has_leading_zero || has_negative_fractions || (is_paired && (has_spaced_pairs() || has_long_fractions()))
 }

@@ -35,6 +35,8 @@ pub struct Part {
     pub row_digests: Vec<ContentDigest>,
     /// Empty unless the ids are row numbers, which change with the order of the files and with `--first-id`.
     pub vector_digest: ContentDigest,
+    /// Empty if the ids are row numbers.
+    pub id_digest: ContentDigest,
 }
 
 impl Part {
@@ -49,6 +51,7 @@ impl Part {
             path: path.into(),
             row_digests: Vec::new(),
             vector_digest: ContentDigest::EMPTY,
+            id_digest: ContentDigest::EMPTY,
         }
     }
 }
@@ -178,6 +181,7 @@ impl PartBuilder {
         let row_count = rows.len();
         let row_digests = ContentDigest::hash_each_row(&rows).collect();
         let vector_digest = if has_ids { ContentDigest::EMPTY } else { ContentDigest::from_vectors(&rows) };
+        let id_digest = if has_ids { ContentDigest::from_ids(&rows) } else { ContentDigest::EMPTY };
         if types.id_type.or(self.schema.as_ref().map(|schema| schema.id_type)) == Some(IdType::Uuid) {
             parse_uuids(&mut rows.ids);
         }
@@ -212,6 +216,7 @@ impl PartBuilder {
             path: path.into(),
             row_digests,
             vector_digest,
+            id_digest,
         }))
     }
 

@@ -19,6 +19,7 @@ static LOCAL_DATE: LazyLock<Regex> = LazyLock::new(|| {
     let day = r"(0?[1-9]|[12]\d|3[01])";
     let month = r"(0?[1-9]|1[0-2])";
     let month_name = r"(jan|ene|f[eé][bv]|m[aä]r|mrz|a[bpv]r|ma[iy]|ju[iln]|aug|ago|ao[uû]|sep|o[ck]t|nov|d[eéi][cz]|янв|фев|мар|апр|ма[йя]|ию[нл]|авг|сен|окт|ноя|дек)\p{L}{0,7}\.?";
+    let any_word = r"[\p{L}\p{M}]{3,13}\.?";
     let long_year = r"(1[6-9]|20)\d\d";
     let dates = [
         format!(r"({day}/{month}|{month}/{day})/({long_year}|\d\d)"),
@@ -26,7 +27,9 @@ static LOCAL_DATE: LazyLock<Regex> = LazyLock::new(|| {
         // A version such as 1.2.20 has no leading zeros, and its fields rarely all have two digits.
         r"([0-2]\d|3[01])[-.]([0-2]\d|3[01])[-.]\d\d".into(),
         format!(r"({day}-{month}|{month}-{day})-\d\d"),
-        format!(r"{long_year}[-/ ]{month_name}[-/ ]{day}"),
+        // A word between a day and a year is a month of some language.
+        format!(r"{long_year}([-/ ]|\. ){any_word}[-/ ]{day}\.?"),
+        format!(r"{day}\.?[-/ ]{any_word}[-/ ]{long_year}"),
         format!(r"{long_year}([-/年년]|\.) ?{month}([-/月월]|\.) ?{day}[日일.]?"),
         format!(r"{day}(st|nd|rd|th|\.)?([-/ ]| de )?{month_name}([-/ ]|, | de )?({long_year}|\d\d)"),
         format!(
@@ -34,7 +37,7 @@ static LOCAL_DATE: LazyLock<Regex> = LazyLock::new(|| {
         ),
     ];
     let pattern = format!(
-        r"(?i)^(\p{{L}}{{2,10}},? +)?({})( г\.)?(([T:]|,? +| at )\d\d?([:.]?\d\d| ?[ap]m).{{0,80}})?$",
+        r"(?i)^(\d\d?:[\d:]+( ?[ap]m)?,? +)?(\p{{L}}{{2,10}},? +)?({})( г\.)?(([T:]|,? +| at )\d\d?([:.]?\d\d| ?[ap]m).{{0,80}})?$",
         dates.join("|")
     );
     Regex::new(&pattern).expect("the pattern is valid")

@@ -21,6 +21,8 @@ struct FileDigests {
     rows: ContentDigest,
     /// See [`Part::vector_digest`].
     vectors: ContentDigest,
+    /// See [`Part::id_digest`].
+    ids: ContentDigest,
     /// Those of the rows with the smallest digests, so that overlapping files choose the same rows.
     samples: BTreeSet<ContentDigest>,
 }
@@ -43,6 +45,7 @@ impl InputDigests {
         }
         let Some(file) = self.files.last_mut() else { return };
         file.vectors += part.vector_digest;
+        file.ids += part.id_digest;
         for &digest in &part.row_digests {
             file.rows += digest;
             file.samples.insert(digest.to_sample());
@@ -66,6 +69,9 @@ impl InputDigests {
             all_vectors += file.vectors;
         }
         digests.extend([all_rows, all_vectors]);
+        // These recognize other vectors for the same ids. The digest of a single id would keep it beyond a purge.
+        let id_digests = self.files.iter().filter(|file| file.samples.len() > 1).map(|file| file.ids);
+        digests.extend(id_digests.clone().chain([id_digests.sum()]).map(ContentDigest::to_sample));
         digests.remove(&ContentDigest::EMPTY);
         digests
     }

@@ -123,11 +123,12 @@ impl TypeOptions {
         stored
     }
 
-    /// Removes the `stored` float types of the columns that have no value in `rows`, because pandas stores any empty
-    /// column as floats.
+    /// Removes the `stored` types of the columns that have no value in `rows`, if a writer can have guessed them: pandas
+    /// stores any empty column as floats, and DuckDB and Polars as strings, integers or booleans.
     pub fn remove_unused_types(&self, stored: &mut SchemaUpdate, rows: &[Attributes]) {
         stored.attributes.retain(|name, attribute| {
-            attribute.attribute_type != (AttributeType { scalar: ScalarType::Float, is_array: false })
+            attribute.attribute_type.is_array
+                || matches!(attribute.attribute_type.scalar, ScalarType::Datetime | ScalarType::Uuid)
                 || self.schema.untyped.contains_key(name)
                 || rows.iter().any(|row| row.get(name).is_some())
         });

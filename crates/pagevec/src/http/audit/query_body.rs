@@ -16,14 +16,12 @@ const MIN_ABBREVIATED_BYTES: usize = 128;
 /// Digests replace the longest inner values until it fits, so long lists hide no term beside them.
 pub(super) fn encode_query_body(body: &[u8]) -> Vec<u8> {
     let mut output = remove_whitespace_and_cursors(body);
-    // Doubling limits the number of passes over a deeply nested body.
-    for max_height in [1, 2, 4, 8] {
-        if output.len() > MAX_VALUE_BYTES {
-            output = abbreviate_longest_values(&output, max_height);
-        }
-    }
     if output.len() > MAX_VALUE_BYTES {
-        output = summarize_value(&output).into_bytes();
+        // Doubling limits the number of passes over a deeply nested body. One that does not suffice has replaced every term.
+        let mut results =
+            [1, 2, 4, 8].into_iter().map(|max_height| abbreviate_longest_values(&output, max_height));
+        let result = results.find(|result| result.len() <= MAX_VALUE_BYTES);
+        output = result.unwrap_or_else(|| summarize_value(&output).into_bytes());
     }
     output.shrink_to_fit();
     output
@@ -185,7 +183,7 @@ mod tests {
             json!(["matter", "Eq", "a".repeat(200_000)]),
             short_conditions,
         ] {
-            let query = json!({"rank_by": ["text", "BM25", "merger"], "filters": filter});
+            let query = json!({"rank_by": ["text", "BM25", "merger ".repeat(30)], "filters": filter});
             let output = encode_query_body(json!({"queries": vec![&query; 16]}).to_string().as_bytes());
             assert!(output.len() <= MAX_VALUE_BYTES);
             let record: Json = serde_json::from_slice(&output).unwrap();

@@ -162,6 +162,23 @@ async fn a_directory_export_resumes_after_the_release_of_its_snapshot() {
 }
 
 #[tokio::test]
+async fn the_files_of_a_directory_export_confirm_no_guessed_snapshot_name() {
+    // A recipient who guesses the name can repeat the export in a cluster of its own.
+    let export_snapshot = async || {
+        let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+        let node = Node::start(&store, &["--role", "query"]).await;
+        node.api.upsert_row("docs", 1).await.expect_success();
+        send_request(&node.api, Method::POST, "/snapshots", json!({"name": "hold"})).await.expect_success();
+        let mut command = create_bulk_command("export", &node.api, "docs", directory.path());
+        expect_success(command.args(["--snapshot", "hold"])).await;
+        let content = std::fs::read(&list_paths(directory.path())[0]).unwrap();
+        let pattern = regex::bytes::Regex::new("[0-9a-f]{64}").unwrap();
+        pattern.find(&content).expect("the file has a digest").as_bytes().to_vec()
+    };
+    assert!(export_snapshot().await != export_snapshot().await, "the file confirms a guessed snapshot name");
+}
+
+#[tokio::test]
 async fn the_files_of_an_export_name_its_version_and_resume_it_although_damaged() {
     let store = start_store();
     let node = Node::start(&store, &["--role", "query"]).await;

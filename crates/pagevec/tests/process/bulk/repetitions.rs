@@ -281,12 +281,22 @@ async fn an_overlapping_file_does_not_undo_a_later_overlapping_import() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the deleted row is back")]
 async fn a_file_with_other_vectors_keeps_a_delete() {
     let setup = Setup::start_node().await;
     setup.import_files(&["a.csv"]).await;
     setup.delete_row(1).await;
     setup.write_file("a.csv", "id,vector\n1,[5]\n2,[6]\n");
+    setup.create_import(&["a.csv"]).output().await.unwrap();
+    assert_eq!(count_rows(&setup.node.api).await, 1, "the deleted row is back");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the deleted row is back")]
+async fn a_file_with_other_vectors_and_a_further_id_keeps_a_delete() {
+    let setup = Setup::start_node().await;
+    setup.import_files(&["a.csv"]).await;
+    setup.delete_row(1).await;
+    setup.write_file("a.csv", "id,vector\n1,[5]\n2,[6]\n9,[7]\n");
     setup.create_import(&["a.csv"]).output().await.unwrap();
     assert_eq!(count_rows(&setup.node.api).await, 1, "the deleted row is back");
 }

@@ -87,6 +87,11 @@ async fn dates_that_do_not_sort_as_text_need_a_declared_type() {
         "1/2/2020 3 PM",
         "2020-Jan-02",
         "2 января 2020 г.",
+        "2 stycznia 2020",
+        "2. ledna 2020 10:00",
+        "2020. január 2.",
+        "2 Ocak 2020",
+        "10:00 1/2/2020",
     ] {
         for file in
             [create_column_file(&[date]), create_rows_file(&[&format!(r#""a":["{date}"]"#)])[0].clone()]
@@ -106,6 +111,8 @@ async fn dates_that_do_not_sort_as_text_need_a_declared_type() {
         "123-45-6789",
         "1:20-cv-01234",
         "May",
+        "12 Downing Street",
+        "Exhibit 5 2020",
     ] {
         assert_rows(&[create_column_file(&[text])], "", json!([{"id": 0, "a": text}])).await;
     }
@@ -205,7 +212,9 @@ async fn a_point_that_can_separate_thousands_is_refused_in_every_chunk_and_file(
 #[tokio::test]
 async fn a_vector_with_decimal_commas_is_refused() {
     let create_files = |vector: &str| [create_file("a.csv", &format!("id;vector\n1;{vector}\n"))];
-    for vector in ["[0,0512,0,25]", "[0,5,-0,25]", "[1,5, 2,25]", "[0,512,1,733]", "{0,025,1,0,5}"] {
+    for vector in
+        ["[0,0512,0,25]", "[0,5,-0,25]", "[1,5, 2,25]", "[0,512,1,733]", "[0,512,0,125]", "{0,025,1,0,5}"]
+    {
         assert_refused(&create_files(vector), "", "may have decimal commas").await;
     }
     for vector in ["[0,5,0,25]", "[3,255,0,128]", "[0, 512, 1, 733]", "[-3,7,-128,0]", "[0.5,-0,1,2]"] {
@@ -335,6 +344,10 @@ async fn a_parquet_column_without_values_fixes_no_type() {
     let empty_file = create_parquet_file(Float64Array::from(vec![f64::NAN]));
     let files = [empty_file, create_column_file(&["counsel"])];
     assert_rows(&files, "", json!([{"id": 0}, {"id": 1, "a": "counsel"}])).await;
+    for data_type in [DataType::Utf8, DataType::Int32, DataType::Boolean] {
+        let files = [create_parquet_file(new_null_array(&data_type, 1)), create_column_file(&["9.5"])];
+        assert_rows(&files, "", json!([{"id": 0}, {"id": 1, "a": 9.5}])).await;
+    }
 }
 
 #[tokio::test]
