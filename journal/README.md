@@ -71,6 +71,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [HTTP layer: JSON cost, memory bounds and the allocator](http-layer.md)
 - [Stage times of a query](stage-times.md)
 - [CPU time of centroid ranking and of a task](centroid-ranking.md)
+- [CPU time of a segment task: tile layout, page walks and bounds from one band](segment-task-cpu.md)
 
 ## Writes and the head
 

@@ -24,7 +24,7 @@ pub(super) fn scan_few_matches(scan: &mut SegmentScan) -> bool {
         CellShape::new,
         |_, block| cells.push(RowCells { block, group: block, excess_score: f32::MAX }),
     );
-    scan.scan_blocks(&blocks, &cells);
+    scan.scan_scored_blocks(&blocks, |index| cells[index]);
     true
 }
 

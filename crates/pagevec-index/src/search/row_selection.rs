@@ -243,10 +243,12 @@ impl RowSelector for &mut RowSelection<'_> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn select_rows(&mut self, first_row: u32, row_count: u32) -> u64 {
-        let evaluate = |filter: &ResolvedFilter| filter.evaluate_word(first_row as usize, row_count as usize);
-        let mask = self.filter.as_ref().map_or(u64::MAX >> (64 - row_count), evaluate);
+        let mask = match &self.filter {
+            Some(filter) => filter.evaluate_word(first_row as usize, row_count as usize),
+            None => u64::MAX >> (64 - row_count),
+        };
         self.statistics.scanned_row_count += if mask == 0 { 0 } else { u64::from(row_count) };
         let match_count = u64::from(mask.count_ones());
         self.statistics.matching_row_count += match_count;

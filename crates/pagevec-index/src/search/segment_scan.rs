@@ -99,8 +99,37 @@ impl<'a> SegmentScan<'a> {
         })
     }
 
-    /// Adds the near rows of `blocks` to the pool. A traversal passes the `cells` of each block.
-    pub fn scan_blocks(&mut self, blocks: &[u32], cells: &[RowCells]) {
+    /// Adds the near rows of `blocks` to the pool.
+    pub fn scan_blocks(&mut self, blocks: &[u32]) {
+        self.scan_scored_blocks(blocks, |_| RowCells::default());
+    }
+
+    /// Like [`Self::scan_blocks`]. `create_cells` takes the index in `blocks` of each block with a near row.
+    pub fn scan_scored_blocks(&mut self, blocks: &[u32], create_cells: impl Fn(usize) -> RowCells) {
+        self.estimate_rows(blocks);
+        let Self { query, segment, pool, .. } = self;
+        for rows in self.estimates.chunk_by(|left, right| left.block_index == right.block_index) {
+            let block_index = rows[0].block_index as usize;
+            let (cells, radius) = (
+                create_cells(block_index),
+                segment.codes.get_centroids().get_radius(blocks[block_index] as usize),
+            );
+            for mut row in rows.iter().copied() {
+                if let Some((quantized_rows, rotated)) = self.refinement {
+                    quantized_rows.refine_estimate(rotated, &mut row);
+                }
+                let key = (self.source, segment.get_first_position() + row.row);
+                if !self.known_positions.contains(&key.1) {
+                    let noise = CopyNoise::round_estimate(&mut row, radius, &query.parameters, self.scanner);
+                    pool.insert_row(key, RowEstimate::new(&row, noise, cells, &query.parameters));
+                }
+            }
+        }
+        self.estimates.clear();
+    }
+
+    /// Appends the rows of `blocks` that may be within the pool's bound to `self.estimates`.
+    fn estimate_rows(&mut self, blocks: &[u32]) {
         let Self { query, segment, pool, .. } = self;
         pool.prune_rows(query.get_width());
         let limit = ScanLimit {
@@ -108,19 +137,6 @@ impl<'a> SegmentScan<'a> {
             error_multiple: query.parameters.candidate_error_multiple,
         };
         self.scanner.scan_blocks(&segment.codes, blocks, limit, &mut self.selection, self.estimates);
-        for mut row in self.estimates.drain(..) {
-            if let Some((quantized_rows, rotated)) = self.refinement {
-                quantized_rows.refine_estimate(rotated, &mut row);
-            }
-            let cells = cells.get(row.block_index as usize).copied().unwrap_or_default();
-            let key = (self.source, segment.get_first_position() + row.row);
-            if self.known_positions.contains(&key.1) {
-                continue;
-            }
-            let radius = segment.codes.get_centroids().get_radius(blocks[row.block_index as usize] as usize);
-            let noise = CopyNoise::round_estimate(&mut row, radius, &query.parameters, self.scanner);
-            pool.insert_row(key, RowEstimate::new(&row, noise, cells, &query.parameters));
-        }
     }
 
     /// Returns the variance of the cosine between the direction of the query and a residual in the block of the row at
@@ -147,7 +163,7 @@ impl<'a> SegmentScan<'a> {
     /// Scans every block, in batches that start small so that the bound tightens early.
     pub fn scan_all_blocks(&mut self) {
         let blocks: Vec<u32> = (0..self.segment.codes.get_block_count() as u32).collect();
-        blocks.chunk_by(|_, next| !next.is_power_of_two()).for_each(|batch| self.scan_blocks(batch, &[]));
+        blocks.chunk_by(|_, next| !next.is_power_of_two()).for_each(|batch| self.scan_blocks(batch));
     }
 
     /// Adds the near rows among the ascending `positions` to the pool.
@@ -160,7 +176,7 @@ impl<'a> SegmentScan<'a> {
         let mut blocks: Vec<u32> = rows.iter().map(|&row| segment.codes.find_block(row) as u32).collect();
         blocks.dedup();
         self.selection.listed_rows = Some(rows);
-        self.scan_blocks(&blocks, &[]);
+        self.scan_blocks(&blocks);
         Ok(())
     }
 }

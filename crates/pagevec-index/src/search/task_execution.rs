@@ -130,7 +130,7 @@ fn scan_from_position(scan: &mut SegmentScan, position: u32) -> Result<StepReply
     for blocks in
         Vec::from_iter(first_block as u32..segment.codes.get_block_count() as u32).chunks(CHUNK_BLOCK_COUNT)
     {
-        scan.scan_blocks(blocks, &[]);
+        scan.scan_blocks(blocks);
         let mut rows = scan.pool.drain_rows();
         rows.retain(|row| row.key.1 >= position && row.estimate.lower_bound <= step.bound);
         rows.sort_unstable_by_key(|row| row.key);

@@ -243,8 +243,8 @@ impl BlockCodes {
         let first_pass_word_count = self.levels[0].plane_count * WORDS_PER_PLANE;
         self.remove_tile_padding();
         for (rows, scalars) in rows.chunks(TILE_ROW_COUNT).zip(scalars[0].chunks(TILE_ROW_COUNT)) {
-            for word_index in 0..first_pass_word_count {
-                self.tiles.extend(rows.iter().map(|row| row[word_index]));
+            for first_word in (0..first_pass_word_count).step_by(WORDS_PER_PLANE) {
+                self.tiles.extend(rows.iter().flat_map(|row| &row[first_word..][..WORDS_PER_PLANE]));
             }
             self.tiles.extend(scalars);
         }

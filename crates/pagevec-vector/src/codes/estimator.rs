@@ -2,7 +2,7 @@
 
 use super::BlockCodes;
 use super::allocation::BitAllocation;
-use super::kernels::{TABLE_BYTES_PER_WORD, WeightedBand};
+use super::kernels::{TABLE_BYTES_PER_WORD, WeightedBand, gather_lanes};
 use super::level::{BandError, ScalarScales};
 use super::query::QuantizedQuery;
 use super::rotated_query::QueryErrors;
@@ -28,6 +28,33 @@ pub(super) struct BlockTerms {
     pub error_floor: f32,
 }
 
+/// The [`BlockTerms`] of several blocks, in columns.
+pub(super) struct TermColumns<const COUNT: usize> {
+    scales: [[f32; COUNT]; 3],
+    centroid_distances: [f32; COUNT],
+    step: f32,
+    error_slopes: [f32; COUNT],
+    error_floors: [f32; COUNT],
+}
+
+impl<const COUNT: usize> TermColumns<COUNT> {
+    #[inline(always)]
+    pub fn get_terms(&self, lane: usize) -> BlockTerms {
+        let [minimum_offsets, offset_steps, factor_steps] = &self.scales;
+        BlockTerms {
+            scales: ScalarScales {
+                minimum_offset: minimum_offsets[lane],
+                offset_step: offset_steps[lane],
+                factor_step: factor_steps[lane],
+            },
+            centroid_distance: self.centroid_distances[lane],
+            step: self.step,
+            error_slope: self.error_slopes[lane],
+            error_floor: self.error_floors[lane],
+        }
+    }
+}
+
 impl BlockTerms {
     /// Returns the squared distance and its standard error for a row with these `scalars`.
     #[inline(always)]
@@ -50,6 +77,13 @@ struct LevelTerms {
     max_code_norm: f32,
 }
 
+/// A band in which the query may have a larger share of its energy than the rows.
+struct HeavyBand {
+    index: usize,
+    query_share: f32,
+    row_share: Option<f32>,
+}
+
 /// A query, prepared for one origin and one allocation.
 pub(super) struct Estimator {
     pub query: QuantizedQuery,
@@ -64,8 +98,8 @@ pub(super) struct Estimator {
     allocation: BitAllocation,
     /// The query's coordinates for the planes of the first pass, times their weights.
     weighted_query: QuantizedQuery,
-    /// The bands in which the query may have a larger share of its energy than the rows, with those two shares.
-    heavy_bands: Vec<(usize, f32, Option<f32>)>,
+    /// In ascending order.
+    heavy_bands: Vec<HeavyBand>,
     /// The lookup tables of the first pass.
     pub tables: Vec<[u8; TABLE_BYTES_PER_WORD]>,
     /// The planes of the widest level.
@@ -119,10 +153,12 @@ impl Estimator {
         let row_shares = allocation.compute_spectrum(fitted_band_count);
         // An excess in the first band only makes near rows seem nearer.
         let heavy_bands = (1..fitted_band_count)
-            .map(|band| (band, self.band_norms[band] / self.query.squared_norm, row_shares[band]))
-            .filter(|&(_, query_share, row_share)| {
-                query_share > SPECTRAL_BIAS_TERMS[0].0 * row_share.unwrap_or(0.0)
-            });
+            .map(|index| HeavyBand {
+                index,
+                query_share: self.band_norms[index] / self.query.squared_norm,
+                row_share: row_shares[index],
+            })
+            .filter(|band| band.query_share > SPECTRAL_BIAS_TERMS[0].0 * band.row_share.unwrap_or(0.0));
         self.heavy_bands.clear();
         self.heavy_bands.extend(heavy_bands);
         let weighted = &mut self.weighted_query;
@@ -168,21 +204,14 @@ impl Estimator {
     /// all bands, so the biases of its bands cancel only for a query that has the spectrum of the rows. See
     /// `journal/recall-regressions.md`.
     #[inline(always)]
-    fn compute_spectral_bias(&self, errors: &[BandError], tolerance: f32) -> f32 {
-        let compute_bias = |&(band, query_share, row_share): &(usize, f32, Option<f32>)| {
-            let code_norm = self.allocation.norm;
-            // In a band without planes, the error is the residual itself.
-            let row_share = row_share.unwrap_or_else(|| {
-                BAND_DIMENSION as f32 * errors[band].get_variance() / (code_norm * code_norm)
-            });
-            let excess = query_share - tolerance * row_share;
-            if excess > 0.0 {
-                excess * errors[band].get_max_bias() / row_share.max(f32::MIN_POSITIVE).sqrt()
-            } else {
-                0.0
-            }
-        };
-        self.heavy_bands.iter().map(compute_bias).sum()
+    fn compute_spectral_bias(&self, band: &HeavyBand, error: BandError, tolerance: f32) -> f32 {
+        let code_norm = self.allocation.norm;
+        // In a band without planes, the error is the residual itself.
+        let residual_share = BAND_DIMENSION as f32 * error.get_variance() / (code_norm * code_norm);
+        let row_share = band.row_share.unwrap_or(residual_share);
+        let excess = band.query_share - tolerance * row_share;
+        let bias = excess * error.get_max_bias() / row_share.max(f32::MIN_POSITIVE).sqrt();
+        if excess > 0.0 { bias } else { 0.0 }
     }
 
     /// Returns the terms of `block` in `level`, which is the first or the last one.
@@ -194,40 +223,79 @@ impl Estimator {
         level: usize,
         bias_fraction: f32,
     ) -> BlockTerms {
-        let (query, terms) = (&self.query, self.levels[level.min(1)]);
-        let (scales, band_errors) = codes.levels[level].get_block(block, self.band_norms.len());
-        let centroid_norms = if self.is_local { &[] } else { codes.get_centroid_band_norms(block) };
-        let (mut centroid_distance, mut centroid_norm, mut variance, mut bias) =
-            (0.0, 0.0, terms.rounding_variance, 0.0);
-        for (band, (&query_norm, error)) in self.band_norms.iter().zip(band_errors).enumerate() {
-            let mut distance = query_norm;
-            if let Some(norm) = centroid_norms.get(band) {
-                distance += norm - 2.0 * codes.centroids.compute_band_dot(query, block, band);
-                centroid_norm += norm;
+        self.compute_term_columns(codes, &[block], level, [bias_fraction]).get_terms(0)
+    }
+
+    /// Like [`Self::compute_block_terms`], with one vector lane for each of `blocks`.
+    #[inline(always)]
+    #[allow(clippy::needless_range_loop)]
+    pub fn compute_term_columns<const COUNT: usize>(
+        &self,
+        codes: &BlockCodes,
+        blocks: &[usize; COUNT],
+        level: usize,
+        bias_fractions: [f32; COUNT],
+    ) -> TermColumns<COUNT> {
+        let (query, terms, band_count) = (&self.query, self.levels[level.min(1)], self.band_norms.len());
+        let (tolerance, fraction) = SPECTRAL_BIAS_TERMS[usize::from(level + 1 == codes.levels.len())];
+        let level = &codes.levels[level];
+        let centroid_band_count = if self.is_local { 0 } else { codes.centroids.dimension / BAND_DIMENSION };
+        let centroid_scales = codes.centroids.gather_scales(blocks);
+        let has_bias = bias_fractions != [0.0; COUNT];
+        let [mut centroid_distances, mut centroid_norms, mut biases, mut spectral_biases] = [[0.0; COUNT]; 4];
+        let mut variances = [terms.rounding_variance; COUNT];
+        let mut heavy_bands = self.heavy_bands.iter().peekable();
+        for (band, &query_norm) in self.band_norms.iter().enumerate() {
+            let errors = level.gather_errors(blocks, band_count, band);
+            let mut distances = [query_norm; COUNT];
+            if band < centroid_band_count {
+                let norms = gather_lanes(&codes.centroid_band_norms[band..], blocks, centroid_band_count);
+                let sums = codes.centroids.compute_band_sums(query, blocks, band);
+                for lane in 0..COUNT {
+                    distances[lane] += norms[lane] - 2.0 * (sums[lane] * centroid_scales[lane] * query.step);
+                    centroid_norms[lane] += norms[lane];
+                }
             }
-            centroid_distance += distance;
-            variance += error.get_variance() * distance.abs();
-            if bias_fraction > 0.0 {
-                bias += bias_fraction * error.get_max_bias() * distance.abs().sqrt();
+            for lane in 0..COUNT {
+                centroid_distances[lane] += distances[lane];
+                variances[lane] += errors[lane].get_variance() * distances[lane].abs();
+            }
+            if has_bias {
+                for lane in 0..COUNT {
+                    let bias =
+                        bias_fractions[lane] * errors[lane].get_max_bias() * distances[lane].abs().sqrt();
+                    biases[lane] += if bias_fractions[lane] > 0.0 { bias } else { 0.0 };
+                }
+            }
+            if let Some(band) = heavy_bands.next_if(|heavy_band| heavy_band.index == band) {
+                for lane in 0..COUNT {
+                    spectral_biases[lane] += self.compute_spectral_bias(band, errors[lane], tolerance);
+                }
             }
         }
-        let centroid_distance = f32::max(centroid_distance, 0.0);
-        let centroid_gap = centroid_distance.sqrt();
-        let (tolerance, fraction) = SPECTRAL_BIAS_TERMS[usize::from(level + 1 == codes.levels.len())];
-        let spectral_bias = fraction * self.compute_spectral_bias(band_errors, tolerance);
-        let bias = f32::max(bias, spectral_bias * centroid_gap.min(query.squared_norm.sqrt()));
-        // Query rounding changes the distance to the centroid by `2 |c| step / sqrt(12)`.
-        let centroid_error = 0.58 * query.step * f32::sqrt(centroid_norm);
-        let displacement = self.errors.compute_displacement(centroid_gap);
-        let rounding_error = displacement * (centroid_gap + displacement) + f32::MIN_POSITIVE;
-        let compaction_error =
-            2.0 * self.errors.coordinate_error * centroid_gap + self.errors.squared_compaction_error;
+        let scales = level.gather_scales(blocks, band_count);
+        let [_, offset_steps, factor_steps] = scales;
+        let (errors, query_norm) = (self.errors, query.squared_norm.sqrt());
         let code_deviation = terms.max_code_norm / (3.0 * query.values.len() as f32).sqrt();
-        let error_slope = (variance + bias * bias).sqrt() + displacement * code_deviation;
-        // A 16-bit factor is off by up to half a step, and `|<q, y>| <= |q| |y|`. Five errors cover that product.
-        let max_dot = query.squared_norm.sqrt() * terms.max_code_norm;
-        let scalar_error = scales.offset_step + scales.factor_step * (0.1 * max_dot + 0.5 * error_slope);
-        let error_floor = centroid_error + rounding_error + compaction_error + scalar_error;
-        BlockTerms { scales, centroid_distance, step: terms.step, error_slope, error_floor }
+        let [mut error_slopes, mut error_floors] = [[0.0; COUNT]; 2];
+        for lane in 0..COUNT {
+            centroid_distances[lane] = f32::max(centroid_distances[lane], 0.0);
+            let centroid_gap = centroid_distances[lane].sqrt();
+            let bias =
+                f32::max(biases[lane], fraction * spectral_biases[lane] * centroid_gap.min(query_norm));
+            // Query rounding changes the distance to the centroid by `2 |c| step / sqrt(12)`.
+            let centroid_error = 0.58 * query.step * f32::sqrt(centroid_norms[lane]);
+            let displacement = errors.compute_displacement(centroid_gap);
+            let rounding_error = displacement * (centroid_gap + displacement) + f32::MIN_POSITIVE;
+            let compaction_error =
+                2.0 * errors.coordinate_error * centroid_gap + errors.squared_compaction_error;
+            error_slopes[lane] = (variances[lane] + bias * bias).sqrt() + displacement * code_deviation;
+            // A 16-bit factor is off by up to half a step, and `|<q, y>| <= |q| |y|`. Five errors cover that product.
+            let max_dot = query_norm * terms.max_code_norm;
+            let scalar_error =
+                offset_steps[lane] + factor_steps[lane] * (0.1 * max_dot + 0.5 * error_slopes[lane]);
+            error_floors[lane] = centroid_error + rounding_error + compaction_error + scalar_error;
+        }
+        TermColumns { scales, centroid_distances, step: terms.step, error_slopes, error_floors }
     }
 }

@@ -5,6 +5,7 @@
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
+use super::kernels::gather_lanes;
 use crate::PodVec;
 
 const SCALE_WORD_COUNT: usize = size_of::<ScalarScales>() / 4;
@@ -41,26 +42,28 @@ impl ScalarScales {
     }
 }
 
-/// Describes one band of the error vectors `y - 2 r / factor` of a block's rows, as two `bfloat16` values.
+/// Describes one band of the error vectors `y - 2 r / factor` of a block's rows, as two `bfloat16` values: the variance in the low half, and the bias in the high one.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
-pub(super) struct BandError([u16; 2]);
+pub(super) struct BandError(u32);
 
 impl BandError {
     pub fn new(variance: f32, max_bias: f32) -> Self {
-        Self([variance, max_bias].map(|value| value.max(0.0).to_bits().div_ceil(1 << 16) as u16))
+        Self(bytemuck::cast(
+            [variance, max_bias].map(|value| value.max(0.0).to_bits().div_ceil(1 << 16) as u16),
+        ))
     }
 
     /// Returns the mean square of a coordinate.
     #[inline(always)]
     pub fn get_variance(self) -> f32 {
-        f32::from_bits(u32::from(self.0[0]) << 16)
+        f32::from_bits(self.0 << 16)
     }
 
     /// Returns the largest component along the residual, which the rotation within the band does not randomize.
     #[inline(always)]
     pub fn get_max_bias(self) -> f32 {
-        f32::from_bits(u32::from(self.0[1]) << 16)
+        f32::from_bits(self.0 & 0xFFFF_0000)
     }
 }
 
@@ -91,9 +94,29 @@ impl Level {
         &self.words[block * (SCALE_WORD_COUNT + band_count)..][..SCALE_WORD_COUNT + band_count]
     }
 
+    /// Returns each field of the [`ScalarScales`] of `blocks`.
     #[inline(always)]
-    pub fn get_block(&self, block: usize, band_count: usize) -> (ScalarScales, &[BandError]) {
-        let (scales, errors) = self.get_words(block, band_count).split_at(SCALE_WORD_COUNT);
-        (bytemuck::cast_slice(scales)[0], bytemuck::cast_slice(errors))
+    pub fn gather_scales<const COUNT: usize>(
+        &self,
+        blocks: &[usize; COUNT],
+        band_count: usize,
+    ) -> [[f32; COUNT]; SCALE_WORD_COUNT] {
+        let (words, mut fields) = (bytemuck::cast_slice(&self.words), [[0.0; COUNT]; SCALE_WORD_COUNT]);
+        for (index, field) in fields.iter_mut().enumerate() {
+            *field = gather_lanes(&words[index..], blocks, SCALE_WORD_COUNT + band_count);
+        }
+        fields
+    }
+
+    /// Returns the errors of `blocks` in `band`.
+    #[inline(always)]
+    pub fn gather_errors<const COUNT: usize>(
+        &self,
+        blocks: &[usize; COUNT],
+        band_count: usize,
+        band: usize,
+    ) -> [BandError; COUNT] {
+        let errors = bytemuck::cast_slice(&self.words[SCALE_WORD_COUNT + band..]);
+        gather_lanes(errors, blocks, SCALE_WORD_COUNT + band_count)
     }
 }

@@ -87,11 +87,13 @@ impl QuantizedQuery {
         self.cpu.vectorize(
             #[inline(always)]
             move || {
+                // Opaque to the optimizer, which otherwise replaces the multiplications with many shuffles.
+                let signs = *std::hint::black_box(&SIGNS);
                 for (word, table) in words.iter().zip(tables) {
                     for (nibble, values) in word.as_chunks::<4>().0.iter().enumerate() {
                         let mut sums = [0i16; 16];
                         // Opaque to the optimizer, which otherwise vectorizes across the tables with many shuffles.
-                        for (signs, &value) in SIGNS.iter().zip(std::hint::black_box(values)) {
+                        for (signs, &value) in signs.iter().zip(std::hint::black_box(values)) {
                             sums.iter_mut()
                                 .zip(signs)
                                 .for_each(|(sum, sign)| *sum += sign * i16::from(value));

@@ -4,16 +4,14 @@
 
 use std::ops::Range;
 
-use super::kernels::{TILE_ROW_COUNT, WORDS_PER_PLANE, prefetch};
+use super::kernels::{PlaneWords, WORDS_PER_PLANE, compute_sign_distance, find_min_sign_distance, prefetch};
 use super::rotation::{BAND_DIMENSION, list_band_norms};
 use super::{BlockCodes, QuantizedQuery};
 
 /// A sign distance covers this many of the largest coordinates of the query's band. The others would add mostly noise.
 pub const COMPARED_SIGN_COUNT: usize = 72;
 /// How many blocks ahead the scan prefetches.
-const PREFETCH_BLOCK_COUNT: usize = 4;
-
-type PlaneWords = [u32; WORDS_PER_PLANE];
+const PREFETCH_BLOCK_COUNT: usize = 6;
 
 /// A block in which a residual has about the signs of the query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,40 +32,16 @@ struct QuerySigns {
 impl QuerySigns {
     fn new(query: &QuantizedQuery, band: u8) -> Self {
         let values = &query.centered[usize::from(band) * BAND_DIMENSION..][..BAND_DIMENSION];
-        let mut axes: [usize; BAND_DIMENSION] = std::array::from_fn(|axis| axis);
-        axes.select_nth_unstable_by_key(COMPARED_SIGN_COUNT, |&axis| (!values[axis].abs().to_bits(), axis));
+        // Orders by falling magnitude, and then by axis.
+        let mut keys: [u64; BAND_DIMENSION] =
+            std::array::from_fn(|axis| u64::from(!values[axis].abs().to_bits()) << 8 | axis as u64);
         let mut result = Self::default();
-        for &axis in &axes[..COMPARED_SIGN_COUNT] {
+        for axis in keys.select_nth_unstable(COMPARED_SIGN_COUNT).0.iter().map(|&key| usize::from(key as u8))
+        {
             result.signs[axis / 32] |= u32::from(values[axis] >= 0.0) << (axis % 32);
             result.mask[axis / 32] |= 1 << (axis % 32);
         }
         result
-    }
-
-    /// Returns the distances of the word-major rows of a tile. Those from `row_count` on are unspecified.
-    #[inline(always)]
-    fn compare_word_major(self, words: &[u32], row_count: usize) -> [u32; TILE_ROW_COUNT] {
-        let mut distances = [0; TILE_ROW_COUNT];
-        for index in 0..WORDS_PER_PLANE {
-            let column: &[u32; TILE_ROW_COUNT] =
-                words[index * row_count..].first_chunk().expect("tiles are padded");
-            for (distance, word) in distances.iter_mut().zip(column) {
-                *distance += ((word ^ self.signs[index]) & self.mask[index]).count_ones();
-            }
-        }
-        distances
-    }
-
-    /// Returns the distances of up to a tile of `rows`. The remaining entries are unspecified.
-    #[inline(always)]
-    fn compare_row_major(self, rows: &[PlaneWords]) -> [u32; TILE_ROW_COUNT] {
-        let signs: u128 = bytemuck::cast(self.signs);
-        let mask: u128 = bytemuck::cast(self.mask);
-        let mut distances = [0; TILE_ROW_COUNT];
-        for (distance, &words) in distances.iter_mut().zip(rows) {
-            *distance = ((bytemuck::cast::<_, u128>(words) ^ signs) & mask).count_ones();
-        }
-        distances
     }
 }
 
@@ -125,27 +99,21 @@ impl BlockCodes {
             || {
                 for (index, &block) in blocks.iter().enumerate() {
                     if let Some(&later_block) = blocks.get(index + PREFETCH_BLOCK_COUNT) {
-                        self.list_tiles(later_block).for_each(|rows| self.prefetch_signs(plane, rows));
+                        for rows in self.list_tiles(later_block) {
+                            prefetch(self.get_signs(plane, rows));
+                        }
                     }
                     let uses_fallback = self.blocks[block as usize].uses_fallback != 0;
                     let signs = if uses_fallback { fallback_signs } else { Some(fitted_signs) };
-                    let Some(signs) = signs else { continue };
+                    let Some(QuerySigns { signs, mask }) = signs else { continue };
                     let mut min_distance = u32::MAX;
                     for rows in self.list_tiles(block) {
-                        let distances = match self.separate_signs.get(rows.clone()) {
-                            Some(words) => signs.compare_row_major(words),
-                            None => signs.compare_word_major(self.get_tile_plane(plane, &rows), rows.len()),
-                        };
-                        // A fixed length, since the loop then has no branch.
-                        let is_near = |index: u32| {
-                            (index < rows.len() as u32) & (distances[index as usize] <= max_distance)
-                        };
-                        if !(0..TILE_ROW_COUNT as u32)
-                            .fold(false, |has_near, index| has_near | is_near(index))
-                        {
+                        let words = self.get_signs(plane, rows.clone());
+                        if find_min_sign_distance(query.cpu, words, signs, mask) > max_distance {
                             continue;
                         }
-                        for (row, &distance) in rows.zip(&distances) {
+                        for (row, &words) in rows.zip(words) {
+                            let distance = compute_sign_distance(words, signs, mask);
                             if distance <= max_distance && distance < min_distance && is_eligible(row as u32)
                             {
                                 min_distance = distance;
@@ -161,27 +129,12 @@ impl BlockCodes {
         matches
     }
 
-    /// Returns the rows of each tile of `block`.
+    /// Returns the sign `plane` of the `rows` of one tile.
     #[inline(always)]
-    fn list_tiles(&self, block: u32) -> impl Iterator<Item = Range<usize>> {
-        let rows = self.get_block_rows(block as usize);
-        let end = rows.end as usize;
-        (rows.start as usize..end)
-            .step_by(TILE_ROW_COUNT)
-            .map(move |start| start..end.min(start + TILE_ROW_COUNT))
-    }
-
-    /// Returns the words from the start of `plane` in the tile of `rows`.
-    #[inline(always)]
-    fn get_tile_plane(&self, plane: usize, rows: &Range<usize>) -> &[u32] {
-        &self.tiles[rows.start * self.get_tile_words_per_row() + plane * WORDS_PER_PLANE * rows.len()..]
-    }
-
-    #[inline(always)]
-    fn prefetch_signs(&self, plane: usize, rows: Range<usize>) {
-        match self.separate_signs.get(rows.clone()) {
-            Some(words) => prefetch(words),
-            None => prefetch(&self.get_tile_plane(plane, &rows)[..WORDS_PER_PLANE * rows.len()]),
-        }
+    fn get_signs(&self, plane: usize, rows: Range<usize>) -> &[PlaneWords] {
+        self.separate_signs.get(rows.clone()).unwrap_or_else(|| {
+            let planes = self.tiles[rows.start * self.get_tile_words_per_row()..].as_chunks().0;
+            &planes[plane * rows.len()..][..rows.len()]
+        })
     }
 }

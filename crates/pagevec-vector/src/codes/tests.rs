@@ -404,6 +404,50 @@ fn sparse_tiles_give_the_estimates_of_whole_tiles() {
 }
 
 #[test]
+fn stored_tiles_are_word_major() {
+    let sample = Sample::generate(256, 1.0, 2);
+    let (codes, stored_tiles) = (&sample.codes, sample.codes.create_stored_tiles());
+    for rows in (0..codes.get_block_count() as u32).flat_map(|block| codes.list_tiles(block)) {
+        let start = rows.start * codes.get_tile_words_per_row();
+        let tile = kernels::Tile { words: &codes.tiles[start..], row_count: rows.len() };
+        for (row, word) in (0..rows.len()).flat_map(|row| (0..8).map(move |word| (row, word))) {
+            assert_eq!(
+                stored_tiles[start + word * rows.len() + row],
+                tile.get_plane(word / 4, row)[word % 4]
+            );
+        }
+    }
+    assert_eq!(BlockCodes { tiles: stored_tiles, ..codes.clone() }.convert_stored_tiles().tiles, codes.tiles);
+}
+
+#[test]
+fn a_scan_of_many_blocks_gives_the_estimates_of_single_blocks() {
+    // With the smaller spread, blocks are local. The masks mix dense, sparse and empty tiles.
+    let masks = [u64::MAX, 1 << 1 | 1 << 9, 0, 1, 0b111, 1 << 40];
+    let select_rows = |first_row: u32, row_count: u32| masks[(first_row + row_count) as usize % masks.len()];
+    for spread in [0.5, 1e-4] {
+        let sample = Sample::generate_with_basis(spread, CodeWidth::Full, [FLAT, REVERSED, DECAYING]);
+        let blocks = Vec::from_iter((0..100).map(|index| index % sample.codes.get_block_count() as u32));
+        let scanner = &mut Scanner::new(&sample.query, &[], Cpu::detect());
+        let (mut estimates, mut expected) = (Vec::new(), Vec::new());
+        scanner.scan_blocks(&sample.codes, &blocks, NO_LIMIT, select_rows, &mut estimates);
+        estimates.sort_by_key(|estimate| estimate.block_index);
+        for (block_index, &block) in (0..).zip(&blocks) {
+            let mut rows = Vec::new();
+            scanner.scan_blocks(&sample.codes, &[block], NO_LIMIT, select_rows, &mut rows);
+            expected.extend(rows.into_iter().map(|row| Estimate { block_index, ..row }));
+        }
+        assert_eq!(estimates, expected);
+        // One sparse row of each tile, in more blocks than the kernel sums together.
+        let (mut sparse_estimates, mut all_estimates) = (Vec::new(), Vec::new());
+        scanner.scan_blocks(&sample.codes, &blocks, NO_LIMIT, |_, _| 1, &mut sparse_estimates);
+        scanner.scan_blocks(&sample.codes, &blocks, NO_LIMIT, |_, _| 0b111, &mut all_estimates);
+        assert!(sparse_estimates.len() > blocks.len());
+        assert!(sparse_estimates.iter().all(|estimate| all_estimates.contains(estimate)));
+    }
+}
+
+#[test]
 fn find_blocks_equals_a_binary_search_per_row() {
     let mut codes = BlockCodes::new(128, CodeWidth::Full);
     for block in 0..300 {

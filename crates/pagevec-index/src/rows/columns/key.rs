@@ -177,7 +177,14 @@ impl KeyArray {
             let step = result_count / 2;
             let indexes = counts.iter().map(|count| count + step - 1);
             if let Self::Numbers(integers) | Self::VariableBytes { offsets: integers, .. } = self {
-                indexes.clone().for_each(|index| integers.prefetch_range(index..index + 1));
+                // A few searches leave the memory idle, so they also load the possible pivots of the next two steps.
+                let part_count = if keys.len() < 8 { 8 } else { 2 };
+                for part in 1..part_count {
+                    let offset = (part * result_count / part_count).saturating_sub(1);
+                    counts
+                        .iter()
+                        .for_each(|count| integers.prefetch_range(count + offset..count + offset + 1));
+                }
             }
             if !matches!(self, Self::Numbers(_)) {
                 let strings = indexes.filter_map(|index| self.get(index).as_bytes());

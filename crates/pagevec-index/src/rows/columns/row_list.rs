@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+/// A lookup tests this many consecutive rows if they suffice, since a loop over fewer has an unpredictable branch.
+const WINDOW_ROW_COUNT: usize = 4;
+
 /// Ascending rows, with a directory that finds those of a range in about constant time.
 pub struct RowList {
     rows: Vec<u32>,
@@ -36,18 +39,54 @@ impl RowList {
     }
 
     /// Returns the bits of 1 to 64 rows.
-    #[inline]
+    #[inline(always)]
     pub fn get_bits(&self, range: Range<usize>) -> u64 {
-        self.find_rows(range.clone()).iter().fold(0, |bits, &row| bits | 1 << (row as usize - range.start))
+        let add_bit = |bits: u64, &row: &u32| {
+            let offset = (row as usize).wrapping_sub(range.start);
+            bits | u64::from(offset < range.len()) << (offset % 64)
+        };
+        let rows = &self.rows[self.count_rows_below(range.start)..];
+        match rows.first_chunk::<WINDOW_ROW_COUNT>() {
+            Some(window @ [.., last_row]) if *last_row as usize >= range.end => {
+                window.iter().fold(0, add_bit)
+            }
+            _ => rows.iter().take_while(|&&row| (row as usize) < range.end).fold(0, add_bit),
+        }
     }
 
-    #[inline]
+    #[inline(always)]
     fn count_rows_below(&self, limit: usize) -> usize {
         let Some(&[start, end]) = self.directory.get(limit >> self.shift..).and_then(<[_]>::first_chunk)
         else {
             return self.rows.len();
         };
+        let (rows, is_below) = (&self.rows[start as usize..], |row: &u32| (*row as usize) < limit);
         start as usize
-            + self.rows[start as usize..end as usize].partition_point(|&row| (row as usize) < limit)
+            + match rows.first_chunk::<WINDOW_ROW_COUNT>() {
+                Some(window) if (end - start) as usize <= WINDOW_ROW_COUNT => {
+                    window.iter().map(|row| usize::from(is_below(row))).sum()
+                }
+                _ => rows[..(end - start) as usize].partition_point(is_below),
+            }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lookups_equal_a_linear_search_in_sparse_and_dense_ranges() {
+        let rows = Vec::from_iter(
+            (0..3_000).filter(|row| row % 97 == 0 || (1_000..1_040).contains(row) && row % 7 != 0),
+        );
+        let list = RowList::new(rows.clone());
+        for range in (0..3_100).flat_map(|start| [1, 5, 63, 64].map(|length| start..start + length)) {
+            let expected =
+                Vec::from_iter(rows.iter().copied().filter(|&row| range.contains(&(row as usize))));
+            assert_eq!(list.find_rows(range.clone()), expected);
+            let expected_bits = expected.iter().map(|&row| 1u64 << (row as usize - range.start)).sum::<u64>();
+            assert_eq!(list.get_bits(range), expected_bits);
+        }
     }
 }

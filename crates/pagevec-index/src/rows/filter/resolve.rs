@@ -404,7 +404,7 @@ impl ResolvedFilter<'_> {
     }
 
     /// Evaluates at most 64 rows. Bit `i` of the result is set if row `first_row + i` matches.
-    #[inline]
+    #[inline(always)]
     pub fn evaluate_word(&self, first_row: usize, row_count: usize) -> u64 {
         assert!(row_count <= 64, "row_count {row_count} exceeds the 64 bits of a mask word");
         match &self.0 {

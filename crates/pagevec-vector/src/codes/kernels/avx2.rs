@@ -4,17 +4,17 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Prefetcher, TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile, WORDS_PER_SUM, WeightedBand};
+use super::{PLANES_PER_SUM, PlaneTables, Prefetcher, TILE_ROW_COUNT, Tile, WeightedBand};
 
 /// A byte shuffle has one table per 128 bits, so 32 rows are first transposed to one register per byte column.
 ///
 /// # Safety
 ///
-/// `tile.words` must hold `tables.len()` words per row, and the padding.
+/// `tile.words` must hold `tables.len()` planes per row, and the padding.
 #[target_feature(enable = "avx2")]
 pub unsafe fn sum_table_entries(
     tile: Tile,
-    tables: &[[u8; TABLE_BYTES_PER_WORD]],
+    tables: &[PlaneTables],
     next: &mut Prefetcher,
     sums: &mut [i32; TILE_ROW_COUNT],
 ) {
@@ -22,50 +22,55 @@ pub unsafe fn sum_table_entries(
     let pass_count = tile.row_count.div_ceil(32);
     sums.fill(0);
     for (pass, sums) in sums.as_chunks_mut::<32>().0.iter_mut().enumerate().take(pass_count) {
-        for (chunk_index, tables) in tables.chunks(WORDS_PER_SUM).enumerate() {
+        // The padding covers only 16 rows, so the high halves repeat the low ones if they have no row.
+        let high_offset = if tile.row_count > 32 * pass + 16 { 16 } else { 0 };
+        for (chunk_index, tables) in tables.chunks(PLANES_PER_SUM).enumerate() {
             // `pairs` sums whole 16-bit lanes, so the even rows are what remains after removing the odd ones.
             let (mut pairs, mut odd) = (_mm256_setzero_si256(), _mm256_setzero_si256());
-            for (word_index, table) in tables.iter().enumerate() {
-                next.prefetch_lines(2);
-                let offset = (chunk_index * WORDS_PER_SUM + word_index) * tile.row_count + 32 * pass;
-                // SAFETY: the caller guarantees that the words and their padding cover the load.
-                let words =
-                    unsafe { tile.words.as_ptr().add(offset).cast::<[__m256i; 4]>().read_unaligned() };
-                let table: [__m128i; 8] = cast(*table);
-                for (column, bytes) in transpose_bytes(words).into_iter().enumerate() {
-                    let low = _mm256_and_si256(bytes, nibble_mask);
-                    let high = _mm256_and_si256(_mm256_srli_epi16::<4>(bytes), nibble_mask);
-                    let entries = _mm256_add_epi8(
-                        _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(table[column]), low),
-                        _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(table[column + 4]), high),
-                    );
-                    pairs = _mm256_add_epi16(pairs, entries);
-                    odd = _mm256_add_epi16(odd, _mm256_srli_epi16::<8>(entries));
+            for (plane, tables) in tables.iter().enumerate() {
+                next.prefetch_lines(8);
+                let offset = (chunk_index * PLANES_PER_SUM + plane) * tile.row_count + 32 * pass;
+                let mut rows = [_mm256_setzero_si256(); 16];
+                for (row, words) in rows.iter_mut().enumerate() {
+                    // SAFETY: the caller guarantees that the words and their padding cover the loads.
+                    *words = unsafe {
+                        let low = tile.words.as_ptr().cast::<__m128i>().add(offset + row);
+                        _mm256_loadu2_m128i(low.add(high_offset), low)
+                    };
+                }
+                let columns = interleave_bytes(interleave_bytes(interleave_bytes(interleave_bytes(rows))));
+                for (columns, table) in columns.as_chunks::<4>().0.iter().zip(tables) {
+                    let table: [__m128i; 8] = cast(*table);
+                    for (column, &bytes) in columns.iter().enumerate() {
+                        let low = _mm256_and_si256(bytes, nibble_mask);
+                        let high = _mm256_and_si256(_mm256_srli_epi16::<4>(bytes), nibble_mask);
+                        let entries = _mm256_add_epi8(
+                            _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(table[column]), low),
+                            _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(table[column + 4]), high),
+                        );
+                        pairs = _mm256_add_epi16(pairs, entries);
+                        odd = _mm256_add_epi16(odd, _mm256_srli_epi16::<8>(entries));
+                    }
                 }
             }
             let totals: [[u16; 16]; 2] = cast([_mm256_sub_epi16(pairs, _mm256_slli_epi16::<8>(odd)), odd]);
             for (row, sum) in sums.iter_mut().enumerate() {
-                let byte_index = row / 4 % 2 * 16 + row / 8 * 4 + row % 4;
-                *sum += i32::from(totals[byte_index % 2][byte_index / 2]);
+                *sum += i32::from(totals[row % 2][row / 2]);
             }
         }
     }
 }
 
-/// Returns byte 0, 1, 2 and 3 of 32 words. Each half holds the words of that half of the four inputs.
+/// Interleaves the first eight registers with the others. Four rounds transpose the 16 by 16 bytes of each half.
+#[inline]
 #[target_feature(enable = "avx2")]
-fn transpose_bytes([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
-    let order: __m256i = cast([[0u8, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15]; 2]);
-    let (a, b) = (_mm256_shuffle_epi8(a, order), _mm256_shuffle_epi8(b, order));
-    let (c, d) = (_mm256_shuffle_epi8(c, order), _mm256_shuffle_epi8(d, order));
-    let (first_low, first_high) = (_mm256_unpacklo_epi32(a, b), _mm256_unpackhi_epi32(a, b));
-    let (second_low, second_high) = (_mm256_unpacklo_epi32(c, d), _mm256_unpackhi_epi32(c, d));
-    [
-        _mm256_unpacklo_epi64(first_low, second_low),
-        _mm256_unpackhi_epi64(first_low, second_low),
-        _mm256_unpacklo_epi64(first_high, second_high),
-        _mm256_unpackhi_epi64(first_high, second_high),
-    ]
+fn interleave_bytes(inputs: [__m256i; 16]) -> [__m256i; 16] {
+    let mut outputs = inputs;
+    for (index, pair) in outputs.as_chunks_mut().0.iter_mut().enumerate() {
+        let (left, right) = (inputs[index], inputs[index + 8]);
+        *pair = [_mm256_unpacklo_epi8(left, right), _mm256_unpackhi_epi8(left, right)];
+    }
+    outputs
 }
 
 #[inline]
@@ -105,6 +110,7 @@ pub fn sum_selected_values(words: &[[u32; 4]], planes: &[WeightedBand], bands: &
     cast::<__m256i, [i32; 8]>(total).iter().sum()
 }
 
+#[inline]
 #[target_feature(enable = "avx2")]
 pub fn select_at_most(values: &[f32; TILE_ROW_COUNT], limit: f32) -> u64 {
     let mut mask = 0;

@@ -4,20 +4,20 @@ use std::arch::aarch64::*;
 
 use bytemuck::cast;
 
-use super::{Prefetcher, TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile, WORDS_PER_SUM, WeightedBand};
+use super::{PLANES_PER_SUM, PlaneTables, Prefetcher, TILE_ROW_COUNT, Tile, WeightedBand};
 use crate::neon::{add_dot_products, pack_comparisons};
 
 /// # Safety
 ///
-/// `tile.words` must hold `tables.len()` words per row, and the padding.
+/// `tile.words` must hold `tables.len()` planes per row, and the padding.
 #[target_feature(enable = "neon")]
 pub unsafe fn sum_table_entries(
     tile: Tile,
-    tables: &[[u8; TABLE_BYTES_PER_WORD]],
+    tables: &[PlaneTables],
     next: &mut Prefetcher,
     sums: &mut [i32; TILE_ROW_COUNT],
 ) {
-    // SAFETY: the vectors cover at most 15 words more than the rows, which the padding allows.
+    // SAFETY: the vectors cover at most 15 rows more than the tile has, which the padding allows.
     unsafe {
         match tile.row_count.div_ceil(16) {
             0 | 1 => sum_vectors::<1>(tile, tables, next, sums),
@@ -28,31 +28,36 @@ pub unsafe fn sum_table_entries(
     }
 }
 
-/// A de-interleaving load turns the words of 16 rows into one register per byte column.
+/// A table lookup has one table per register, so 16 rows are first transposed to one register per byte column.
 #[target_feature(enable = "neon")]
 unsafe fn sum_vectors<const VECTOR_COUNT: usize>(
     tile: Tile,
-    tables: &[[u8; TABLE_BYTES_PER_WORD]],
+    tables: &[PlaneTables],
     next: &mut Prefetcher,
     sums: &mut [i32; TILE_ROW_COUNT],
 ) {
     sums.fill(0);
-    for (chunk_index, tables) in tables.chunks(WORDS_PER_SUM).enumerate() {
+    for (chunk_index, tables) in tables.chunks(PLANES_PER_SUM).enumerate() {
         let mut totals = [[vdupq_n_u16(0); 2]; VECTOR_COUNT];
-        for (word_index, table) in tables.iter().enumerate() {
-            next.prefetch_lines(VECTOR_COUNT);
-            let table: [uint8x16_t; 8] = cast(*table);
+        for (plane, tables) in tables.iter().enumerate() {
             for (vector_index, [low_total, high_total]) in totals.iter_mut().enumerate() {
-                let offset = (chunk_index * WORDS_PER_SUM + word_index) * tile.row_count + 16 * vector_index;
+                next.prefetch_lines(4);
+                let offset =
+                    4 * ((chunk_index * PLANES_PER_SUM + plane) * tile.row_count + 16 * vector_index);
                 // SAFETY: the caller guarantees that the words and their padding cover the load.
-                let columns = unsafe { vld4q_u8(tile.words.as_ptr().add(offset).cast()) };
-                for (column, bytes) in cast::<_, [uint8x16_t; 4]>(columns).into_iter().enumerate() {
-                    let entries = vaddq_u8(
-                        vqtbl1q_u8(table[column], vandq_u8(bytes, vdupq_n_u8(15))),
-                        vqtbl1q_u8(table[column + 4], vshrq_n_u8::<4>(bytes)),
-                    );
-                    *low_total = vaddw_u8(*low_total, vget_low_u8(entries));
-                    *high_total = vaddw_high_u8(*high_total, entries);
+                let rows =
+                    unsafe { tile.words.as_ptr().add(offset).cast::<[uint8x16_t; 16]>().read_unaligned() };
+                let columns = interleave_bytes(interleave_bytes(interleave_bytes(interleave_bytes(rows))));
+                for (columns, table) in columns.as_chunks::<4>().0.iter().zip(tables) {
+                    let table: [uint8x16_t; 8] = cast(*table);
+                    for (column, &bytes) in columns.iter().enumerate() {
+                        let entries = vaddq_u8(
+                            vqtbl1q_u8(table[column], vandq_u8(bytes, vdupq_n_u8(15))),
+                            vqtbl1q_u8(table[column + 4], vshrq_n_u8::<4>(bytes)),
+                        );
+                        *low_total = vaddw_u8(*low_total, vget_low_u8(entries));
+                        *high_total = vaddw_high_u8(*high_total, entries);
+                    }
                 }
             }
         }
@@ -60,6 +65,18 @@ unsafe fn sum_vectors<const VECTOR_COUNT: usize>(
             *sum += i32::from(total);
         }
     }
+}
+
+/// Interleaves the first eight registers with the others. Four rounds transpose the 16 by 16 bytes.
+#[inline]
+#[target_feature(enable = "neon")]
+fn interleave_bytes(inputs: [uint8x16_t; 16]) -> [uint8x16_t; 16] {
+    let mut outputs = inputs;
+    for (index, pair) in outputs.as_chunks_mut().0.iter_mut().enumerate() {
+        let (left, right) = (inputs[index], inputs[index + 8]);
+        *pair = [vzip1q_u8(left, right), vzip2q_u8(left, right)];
+    }
+    outputs
 }
 
 #[inline]

@@ -24,7 +24,7 @@ fn table_sums_are_equal_for_every_row_count() {
             tables.as_flattened_mut().fill_with(|| random.random_range(min_entry..=127));
             assert_equal_on_all_cpus(|cpu| {
                 let (tile, mut sums) = (Tile { words: &words, row_count }, [-1; TILE_ROW_COUNT]);
-                sum_table_entries(cpu, tile, &tables, &mut Prefetcher::new(&words), &mut sums);
+                sum_table_entries(cpu, tile, tables.as_chunks().0, &mut Prefetcher::new(&words), &mut sums);
                 sums[..row_count].to_vec()
             });
         }
@@ -46,7 +46,7 @@ fn dot_products_are_equal_for_every_band_count() {
                 weight: random.random(),
             }));
             assert_equal_on_all_cpus(|cpu| compute_nibble_dot(cpu, &codes[..64 * band_count], &values));
-            assert_equal_on_all_cpus(|cpu| compute_nibble_dots(cpu, codes, &indexes, &values));
+            assert_equal_on_all_cpus(|cpu| compute_nibble_dots(cpu, codes, band_count, &indexes, &values));
             assert_equal_on_all_cpus(|cpu| sum_selected_values(cpu, &words, &planes, &values));
         }
     }
@@ -59,5 +59,17 @@ fn selections_are_equal_with_ties_and_special_values() {
     for limit in numbers.repeat(20) {
         let values = [(); TILE_ROW_COUNT].map(|()| numbers[random.random_range(0..numbers.len())]);
         assert_equal_on_all_cpus(|cpu| select_at_most(cpu, &values, limit));
+    }
+}
+
+#[test]
+fn min_sign_distances_are_equal_for_every_row_count() {
+    let random = &mut Xoshiro256PlusPlus::seed_from_u64(4);
+    for row_count in (0..=TILE_ROW_COUNT).flat_map(|row_count| [row_count; 8]) {
+        let [signs, mask]: [PlaneWords; 2] = random.random();
+        // The rows behind the tile equal the signs, and must not count.
+        let mut rows = [signs; TILE_ROW_COUNT];
+        rows[..row_count].fill_with(|| random.random());
+        assert_equal_on_all_cpus(|cpu| find_min_sign_distance(cpu, &rows[..row_count], signs, mask));
     }
 }
