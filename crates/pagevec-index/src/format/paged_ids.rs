@@ -130,25 +130,27 @@ impl PagedIds {
 
     /// Returns the ids of `set` that sort into the page `page_index`.
     fn select_page_members<'a>(page_list: &PageList, set: &'a IdSet, page_index: usize) -> &'a [RowId] {
-        let count_ids_before =
-            |end| set.get_ids().partition_point(|id| page_list.find_page(Key::from_id(id)) < end);
-        &set.get_ids()[count_ids_before(page_index)..count_ids_before(page_index + 1)]
+        let ids = set.get_whole_ids();
+        let count_ids_before = |end| ids.partition_point(|id| page_list.find_page(Key::from_id(id)) < end);
+        &ids[count_ids_before(page_index)..count_ids_before(page_index + 1)]
     }
 
     fn list_member_rows<'a>(
+        &self,
         page_list: &PageList,
         set: &IdSet,
         pages: impl Iterator<Item = &'a SortedKeyPage>,
     ) -> Arc<[usize]> {
-        let mut rows = Vec::new();
+        let (mut rows, digest_candidates) = (Vec::new(), set.has_digests().then(|| self.match_hashes(set)));
         for page in pages {
             let (ids, get_row) = (Self::select_page_members(page_list, set, page.page_index), |index| {
                 page.rows.get(index) as usize
             });
             rows.extend(ids.iter().flat_map(|id| page.find_equal_range(Key::from_id(id))).map(get_row));
-            if set.has_digests() {
+            if let Some(candidates) = &digest_candidates {
                 rows.extend(
                     (0..page.keys.len())
+                        .filter(|&index| candidates.contains_row(get_row(index)))
                         .filter(|&index| set.contains_digest_of(page.keys.get(index)))
                         .map(get_row),
                 );
@@ -168,9 +170,9 @@ impl PagedIds {
         let mut mask = RowMask::from_words(row_count, |_| 0);
         match *condition {
             IdCondition::Member(ref set) => {
-                let rows = set.member_rows.get_or_compute(page_list.get_extent(0), || {
-                    Self::list_member_rows(page_list, set, pages)
-                });
+                let rows = set
+                    .member_rows
+                    .get_or_compute(page_list.get_extent(0), || self.list_member_rows(page_list, set, pages));
                 rows.iter().for_each(|&row| mask.insert_row(row));
             }
             IdCondition::Below { key, is_inclusive } => {

@@ -82,6 +82,10 @@ impl IdReference<'_> {
         }
     }
 
+    pub(crate) fn is_byte_string(self) -> bool {
+        !matches!(self, Self::Key(Key::Number(_)))
+    }
+
     /// See [`Key::compute_fingerprint`].
     pub fn compute_fingerprint(self) -> u64 {
         match self {

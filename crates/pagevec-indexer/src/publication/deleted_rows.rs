@@ -58,7 +58,8 @@ impl DeletedRows {
     /// Returns the distinct values of [`RowId::compute_hash`], in ascending order. They suffice for the validation
     /// set, in which a collision only removes one more neighbor or query.
     pub fn list_id_hashes(&self) -> Vec<u64> {
-        let mut hashes: Vec<_> = self.list_rows().map(|(_, id)| id.compute_hash()).collect();
+        let mut hashes: Vec<_> =
+            self.id_indexes.values().union().iter().map(|index| self.ids.compute_hash(index)).collect();
         hashes.sort_unstable();
         hashes.dedup();
         hashes

@@ -10,8 +10,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_cluster::{Cluster, Health, Member};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
@@ -41,6 +41,7 @@ use crate::memory_pool::MemoryClass;
 use crate::query_costs::{SchedulingTag, begin_fan_out, record_subquery};
 use crate::query_waits::{mark_query_sheddable, time_long_scan};
 
+const SELECT_PART_CONCURRENCY: usize = 32;
 const SHORT_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const LONG_CALL_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a further replica may stay silent after one has failed. A single silent node is probably lost, but several
@@ -170,19 +171,31 @@ impl SegmentClient {
     pub async fn select_with_mask(
         &self,
         runs: &RunSelection,
-        mut query: SelectQuery,
+        query: SelectQuery,
         log_mask: Option<LogMask>,
     ) -> Result<SelectReply> {
         if let Some(key_hashes) = &runs.key_hashes {
             self.cache.record_key_traffic(&runs.get_run_set().namespace.name, key_hashes);
         }
-        let tasks = self.key_client.plan_select(runs, &mut query).boxed().await;
-        metrics::counter!("pagevec_select_tasks_total").increment(tasks.len() as u64);
-        let has_probes = tasks.last().is_some_and(|(_, probes)| !probes.is_empty());
-        self.loader.store.get_environment().count_event_if(has_probes, "select through the key index");
-        let mode = query.mode.clone();
-        let replies =
-            self.scatter(runs.get_run_set(), Arc::new(MaskedSelect { query, log_mask }), tasks).await?;
+        let (mode, environment) = (query.mode.clone(), self.loader.store.get_environment());
+        let parts = self.key_client.plan_select(runs, query).boxed().await;
+        environment.count_event_if(parts.len() > 1, "divided select of ids");
+        let select_part = |(query, tasks): (_, Vec<(_, Vec<_>)>)| {
+            metrics::counter!("pagevec_select_tasks_total").increment(tasks.len() as u64);
+            let has_probes = tasks.last().is_some_and(|(_, probes)| !probes.is_empty());
+            environment.count_event_if(has_probes, "select through the key index");
+            self.scatter(
+                runs.get_run_set(),
+                Arc::new(MaskedSelect { query, log_mask: log_mask.clone() }),
+                tasks,
+            )
+        };
+        let replies = stream::iter(parts)
+            .map(select_part)
+            .buffer_unordered(SELECT_PART_CONCURRENCY)
+            .try_concat()
+            .boxed()
+            .await?;
         Ok(SelectReply::merge(replies, &mode))
     }
 

@@ -30,6 +30,8 @@ pub struct SegmentsConfig {
     pub max_unindexed_task_count: usize,
     /// The rows of a namespace per shard of its key index, until the shard count reaches its maximum.
     pub min_key_shard_row_count: u64,
+    /// A select of the positions of more ids is divided into parts of at least this many, each for a few nodes.
+    pub min_select_part_id_count: usize,
 }
 
 impl SegmentsConfig {
@@ -46,6 +48,7 @@ impl SegmentsConfig {
             max_batch_bytes: 16 << 20,
             max_unindexed_task_count: 16,
             min_key_shard_row_count: 2_000_000,
+            min_select_part_id_count: 1024,
         }
     }
 }

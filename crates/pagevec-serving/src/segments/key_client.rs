@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagevec_cluster::{Cluster, Member};
-use pagevec_index::{Filter, ID_FIELD, IdProbe, KeyShard, RequiredKeys, SegmentPruner, SelectQuery};
+use pagevec_index::{
+    Filter, ID_FIELD, IdProbe, IdSet, KeyShard, RequiredKeys, SegmentPruner, SelectMode, SelectQuery,
+};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -30,14 +32,16 @@ const SAMPLE_RUN_COUNT: usize = 16;
 const MEMORY_BYTES_PER_SHARD_ROW: u64 = 256;
 const MAX_SHARD_COUNT: u64 = 4096;
 
+type SelectTasks = Vec<(SegmentAddress, Vec<IdProbe>)>;
+
 /// The segments that have a value which a filter requires, and a few others.
 pub struct KeyCandidates {
     /// In the runs that are covered.
     probes: BTreeMap<SegmentAddress, Vec<IdProbe>>,
     /// For each run, whether any shard has not loaded it.
     is_uncovered: Vec<bool>,
-    /// For each required value, whether it has a match.
-    has_match: Vec<bool>,
+    /// Each match in those runs, with the index of its value.
+    matches: Vec<(SegmentAddress, usize)>,
     /// Whether any shard cannot load its uncovered runs at present.
     is_stalled: bool,
 }
@@ -48,6 +52,13 @@ impl KeyCandidates {
     }
 }
 
+/// Returns the filter for the ids of `set` at `indexes`.
+fn select_ids(set: &IdSet, mut indexes: Vec<usize>) -> Filter {
+    indexes.sort_unstable();
+    indexes.dedup();
+    Filter::id_in(indexes.into_iter().map(|index| set.get_ids()[index].clone()).collect())
+}
+
 pub struct KeyClient {
     pub cluster: Arc<Cluster>,
     pub locator: Arc<SegmentLocator>,
@@ -55,13 +66,13 @@ pub struct KeyClient {
 }
 
 impl KeyClient {
-    /// Returns a task for each segment of `selection` that may have a match of `query`. If the filter is a set of ids,
-    /// removes those from it that none of the runs has. A query for positions names its runs itself.
+    /// Returns the parts of `query`, which together have one task for each segment of `selection` that may have a match. If
+    /// the filter is a set of ids, a part omits those that its segments lack. A query for positions names its runs itself.
     pub async fn plan_select(
         &self,
         selection: &RunSelection,
-        query: &mut SelectQuery,
-    ) -> Vec<(SegmentAddress, Vec<IdProbe>)> {
+        mut query: SelectQuery,
+    ) -> Vec<(SelectQuery, SelectTasks)> {
         let run_set = selection.get_run_set();
         let run_indexes = selection.get_run_indexes().iter().copied();
         let pruner = SegmentPruner::new(query.filter.as_ref(), &run_set.patched_attributes)
@@ -73,7 +84,9 @@ impl KeyClient {
                 let segment_indexes = positions.filter_map(|position| run.top.find_segment(position));
                 segment_indexes.map(move |segment_index| SegmentAddress { run_index, segment_index })
             });
-            return BTreeSet::from_iter(addresses).into_iter().map(|address| (address, Vec::new())).collect();
+            let tasks =
+                BTreeSet::from_iter(addresses).into_iter().map(|address| (address, Vec::new())).collect();
+            return vec![(query, tasks)];
         }
         let list_tasks = |run_index: usize| {
             let segment_indexes = pruner.list_segments(&runs[run_index].top);
@@ -89,8 +102,9 @@ impl KeyClient {
             Some(filter) if has_many_tasks => self.find_candidates(run_set, filter).await,
             _ => None,
         };
-        let Some(KeyCandidates { mut probes, is_uncovered, has_match, .. }) = candidates else {
-            return run_indexes.flat_map(list_tasks).collect();
+        let Some(KeyCandidates { mut probes, is_uncovered, matches, .. }) = candidates else {
+            let tasks = run_indexes.flat_map(list_tasks).collect();
+            return vec![(query, tasks)];
         };
         probes.retain(|&SegmentAddress { run_index, segment_index }, _| {
             selection.get_run_indexes().binary_search(&run_index).is_ok()
@@ -99,12 +113,51 @@ impl KeyClient {
         });
         let mut tasks: Vec<_> =
             run_indexes.filter(|&run_index| is_uncovered[run_index]).flat_map(list_tasks).collect();
-        if let (true, Some(Filter::IdIn(set))) = (tasks.is_empty(), &query.filter) {
-            let matched_ids = set.get_ids().iter().zip(has_match).filter(|(_, has_match)| *has_match);
-            query.filter = Some(Filter::id_in(matched_ids.map(|(id, _)| id.clone()).collect()));
+        if let Some(Filter::IdIn(set)) = &query.filter {
+            // The form of the ids in a reply depends on whether its filter has a digest.
+            if query.mode == SelectMode::Positions
+                && set.get_ids().len() > self.config.min_select_part_id_count
+                && !set.mixes_ids_and_digests()
+            {
+                let mut parts = self.divide_id_select(run_set, set, probes, matches);
+                parts.extend((!tasks.is_empty()).then_some((query, tasks)));
+                return parts;
+            } else if tasks.is_empty() {
+                query.filter = Some(select_ids(set, matches.into_iter().map(|(_, index)| index).collect()));
+            }
         }
         tasks.extend(probes);
-        tasks
+        vec![(query, tasks)]
+    }
+
+    /// Divides a select of positions by the shards of its segments, so that an id is sent to a few nodes instead of all.
+    fn divide_id_select(
+        &self,
+        run_set: &RunSet,
+        set: &IdSet,
+        probes: BTreeMap<SegmentAddress, Vec<IdProbe>>,
+        matches: Vec<(SegmentAddress, usize)>,
+    ) -> Vec<(SelectQuery, SelectTasks)> {
+        let mut id_indexes_by_segment = BTreeMap::<_, Vec<_>>::new();
+        for (address, id_index) in matches {
+            id_indexes_by_segment.entry(address).or_default().push(id_index);
+        }
+        let mut tasks = Vec::from_iter(probes);
+        tasks.sort_by_key(|(address, _)| {
+            run_set.get_runs()[address.run_index].shards.segments.get(address.segment_index)
+        });
+        let (mut tasks, mut parts) = (tasks.into_iter().peekable(), Vec::new());
+        while tasks.peek().is_some() {
+            let (mut part_tasks, mut id_indexes) = (Vec::new(), Vec::new());
+            while let Some(task) = tasks.next_if(|_| id_indexes.len() <= self.config.min_select_part_id_count)
+            {
+                id_indexes.extend(id_indexes_by_segment.remove(&task.0).into_iter().flatten());
+                part_tasks.push(task);
+            }
+            let filter = Some(select_ids(set, id_indexes));
+            parts.push((SelectQuery { filter, mode: SelectMode::Positions }, part_tasks));
+        }
+        parts
     }
 
     /// Like [`Self::find_candidates`], but waits until the key index covers the runs of `selection` that are not resident.
@@ -178,8 +231,8 @@ impl KeyClient {
         });
         let replies = join_all(lookups).await;
 
-        let (is_uncovered, has_match) = (vec![false; runs.len()], vec![false; hashes.len()]);
-        let mut candidates = KeyCandidates { probes, is_uncovered, has_match, is_stalled: false };
+        let is_uncovered = vec![false; runs.len()];
+        let mut candidates = KeyCandidates { probes, is_uncovered, matches: Vec::new(), is_stalled: false };
         for (reply, key_indexes) in replies.into_iter().zip(key_indexes_by_shard.values()) {
             let KeyLookupReply::Found { matches, uncovered_run_indexes, is_stalled } = reply? else {
                 return None;
@@ -192,10 +245,13 @@ impl KeyClient {
                 let (run_index, key_index) =
                     (found.run_index as usize, key_indexes[found.hash_index as usize]);
                 let (segment_index, block) = runs[run_index].top.locate_key_block(found.block)?;
-                let probes =
-                    candidates.probes.entry(SegmentAddress { run_index, segment_index }).or_default();
-                probes.extend(IdProbe::new(&required, key_index, block));
-                candidates.has_match[key_index] = true;
+                let address = SegmentAddress { run_index, segment_index };
+                candidates
+                    .probes
+                    .entry(address)
+                    .or_default()
+                    .extend(IdProbe::new(&required, key_index, block));
+                candidates.matches.push((address, key_index));
             }
         }
         Some(candidates)

@@ -68,6 +68,8 @@ fn lower_thresholds(random: &Random, topology: &mut Topology) {
     lower_setting(random, 0.4, &mut request_sizes.key_count, &[2, 5]);
     lower_setting(random, 0.7, &mut segments.max_unindexed_task_count, &[0, 1]);
     lower_setting(random, 0.5, &mut segments.min_key_shard_row_count, &[4, 16]);
+    segments.min_select_part_id_count =
+        segments.min_select_part_id_count.min(segments.min_key_shard_row_count as usize / 4);
     lower_setting(random, 0.7, &mut limits.idempotency.max_inline_record_count, &[1, 3]);
     lower_setting(random, 0.5, &mut limits.idempotency.max_archive_record_count, &[2, 6]);
     lower_setting(random, 0.5, &mut indexer.key_pages.max_id_bytes_per_row, &[0]);

@@ -30,6 +30,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
     for event in [
         "acknowledged copy",
         "approximate search",
+        "divided select of ids",
         "archived idempotency key",
         "background ground truth scan",
         "column outside its segment",

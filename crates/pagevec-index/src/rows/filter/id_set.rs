@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Extent;
-use crate::rows::columns::{IdHashTables, Key, NumberSet};
+use crate::rows::columns::{IdHash, IdHashTables, Key, NumberSet};
 use crate::rows::{IdColumn, IdReference, RowId};
 
 /// Sorted distinct ids, followed by any digests. The lookup tables are built on first use and are not serialized.
@@ -63,6 +63,15 @@ impl IdSet {
         matches!(self.ids.last(), Some(RowId::Digest(_)))
     }
 
+    pub fn mixes_ids_and_digests(&self) -> bool {
+        self.has_digests() && !self.get_whole_ids().is_empty()
+    }
+
+    /// Returns the members that are no digests.
+    pub(crate) fn get_whole_ids(&self) -> &[RowId] {
+        &self.ids[..self.ids.partition_point(|id| !matches!(id, RowId::Digest(_)))]
+    }
+
     pub(crate) fn contains_digest_of(&self, key: Key<'_>) -> bool {
         self.has_digests() && key.to_digest().is_some_and(|digest| self.ids.binary_search(&digest).is_ok())
     }
@@ -70,6 +79,14 @@ impl IdSet {
     /// Returns the `IdHash` values of the ids.
     pub(crate) fn get_hashes(&self, bit_count: u8) -> Arc<NumberSet> {
         self.hashes.get_or_build(bit_count, self.ids.iter().map(IdReference::from))
+    }
+
+    /// Builds the lookup tables before their first use.
+    pub(crate) fn build_tables(&self) {
+        self.hashes.get_fingerprints(self.ids.iter().map(IdReference::from));
+        if self.ids.first().is_some_and(|id| IdReference::from(id).is_byte_string()) {
+            self.get_hashes(IdHash::MAX_BIT_COUNT);
+        }
     }
 
     /// The ids from `first` to `last`, inclusive.
