@@ -83,6 +83,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Patches and conditional writes](patches.md)
 - [Where recent writes live](recent-writes.md)
 - [Relays for head confirmations and the log](relays.md)
+- [Loading large log objects before their swap](log-preload.md)
 - [Many small, rarely written namespaces](sparse-writes.md)
 - [Filter writes share commits](shared-filter-commits.md)
 - [Reusing a version check](eventual-consistency.md)

@@ -13,10 +13,6 @@ from background_load import build_searches, read_cpu_seconds, send_queries, wait
 from local_cluster import build_upserts, generate_vectors, wait_until
 
 
-class BulkDeleteStalledSearches(Exception):
-    pass
-
-
 class LookupsThrottledOnePrefix(Exception):
     pass
 
@@ -25,7 +21,7 @@ class ProjectedCostRefusedSearches(Exception):
     pass
 
 
-@pytest.mark.xfail(raises=BulkDeleteStalledSearches, strict=False)
+@pytest.mark.wall_clock
 def test_delete_of_a_million_ids_does_not_stall_searches(cluster):
     ids = [f"matter-{index % 977:04d}/document-{index:010d}/chunk-{index % 13}" for index in range(1_002_000)]
     vectors, delete_body = generate_vectors(2000, 16), json.dumps({"deletes": ids[2000:]}).encode()
@@ -49,10 +45,9 @@ def test_delete_of_a_million_ids_does_not_stall_searches(cluster):
         for sample in samples
         if sample.status == 200
     )
-    if load_ms > max(200, 2 * initial_ms):
-        raise BulkDeleteStalledSearches(
-            f"a search waited {load_ms:.0f} ms in version_load; the p95 before the delete was {initial_ms:.0f} ms"
-        )
+    assert load_ms <= max(200, 2 * initial_ms), (
+        f"a search waited {load_ms:.0f} ms in version_load; the p95 before the delete was {initial_ms:.0f} ms"
+    )
 
 
 @pytest.mark.xfail(raises=LookupsThrottledOnePrefix, strict=False)

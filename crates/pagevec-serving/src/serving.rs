@@ -92,6 +92,7 @@ impl Serving {
             changes: change_sender,
             max_exact_bytes: limits.max_exact_bytes,
         });
+        version_cache.register_preload_handler();
         cluster.spawn(version_cache.clone().close_idle_namespaces());
         if let Some(mirror) = store.get_mirror() {
             let reporter = MirrorReporter {

@@ -7,7 +7,8 @@ use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
 use super::{Extent, FormatError, IdLimit, LogEntry, Segment, SegmentData};
-use crate::rows::{IdHashTables, IdReference, NumberSet, RowMask};
+use crate::IdColumn;
+use crate::rows::{IdHash, IdHashTables, IdReference, NumberSet, RowMask};
 
 /// Bitmaps by the page of a segment and a number of leading log entries.
 type MaskCache = FxHashMap<(Extent, usize), Arc<RoaringBitmap>>;
@@ -22,6 +23,12 @@ pub(super) struct IdChanges {
 }
 
 impl IdChanges {
+    /// `other` has the changes of the same id in other entries.
+    pub fn combine_with(self, other: Self) -> Self {
+        let last = if self.last_entry_index > other.last_entry_index { self } else { other };
+        Self { first_entry_index: self.first_entry_index.min(other.first_entry_index), ..last }
+    }
+
     #[inline]
     pub fn get_id(self, entries: &[LogEntry]) -> IdReference<'_> {
         entries[self.last_entry_index as usize].index.get_written_id(self.position)
@@ -57,6 +64,13 @@ impl Level {
         self.hashes.get_or_build(bit_count, self.list_ids(entries))
     }
 
+    /// Builds the table of [`Self::get_hashes`], unless the ids are integers, which are always resident.
+    pub fn build_hashes(&self, entries: &[LogEntry]) {
+        if self.list_ids(entries).any(IdReference::is_byte_string) {
+            self.get_hashes(entries, IdHash::MAX_BIT_COUNT);
+        }
+    }
+
     /// Returns no row if the ids of `segment` are resident.
     fn match_paged_hashes(&self, entries: &[LogEntry], segment: &Segment) -> RowMask {
         let Some(ids) = &segment.paged_ids else { return RowMask::default() };
@@ -82,6 +96,34 @@ impl Level {
         if is_cached { RowMask::default() } else { self.match_paged_hashes(entries, segment) }
     }
 
+    /// Returns whether this level changes `id` within the first `entry_count` entries. `hash` is that of `id`.
+    #[inline]
+    pub fn masks_id(&self, entries: &[LogEntry], entry_count: usize, id: IdReference<'_>, hash: u64) -> bool {
+        self.find_changes(entries, id, hash)
+            .is_some_and(|changes| (changes.first_entry_index as usize) < entry_count)
+    }
+
+    /// Like [`Self::find_masked_positions`] for a `segment` with the resident `ids`, but it builds no table. That of a large
+    /// level would take longer than the lookups of a few segments.
+    pub fn look_up_masked_positions(
+        &self,
+        entries: &[LogEntry],
+        entry_count: usize,
+        segment: &Segment,
+        ids: &IdColumn,
+    ) -> Arc<RoaringBitmap> {
+        let cache_key = self.get_cache_key(segment, entry_count);
+        if let Some(positions) = self.lock_cache().get(&cache_key) {
+            return positions.clone();
+        }
+        let rows = (0..ids.len()).filter(|&row| {
+            let id = IdReference::Key(ids.get_key(row));
+            self.masks_id(entries, entry_count, id, id.compute_hash())
+        });
+        let positions = rows.map(|row| segment.get_first_position() + row as u32).collect();
+        self.lock_cache().entry(cache_key).or_insert(Arc::new(positions)).clone()
+    }
+
     /// Returns the positions of the rows of `data` whose ids this level changes within the first `entry_count` entries.
     pub fn find_masked_positions(
         &self,
@@ -93,10 +135,7 @@ impl Level {
         if let Some(positions) = self.lock_cache().get(&cache_key) {
             return Ok(positions.clone());
         }
-        let is_masked = |id: IdReference<'_>| {
-            let changes = self.find_changes(entries, id, id.compute_hash());
-            changes.is_some_and(|changes| (changes.first_entry_index as usize) < entry_count)
-        };
+        let is_masked = |id: IdReference<'_>| self.masks_id(entries, entry_count, id, id.compute_hash());
         let get_position = |row: usize| segment.get_first_position() + row as u32;
         let positions: RoaringBitmap = match segment.get_resident_ids() {
             Some(ids) => {

@@ -226,6 +226,14 @@ impl LogPatches {
         })
     }
 
+    /// Builds what all filters on the patched attributes share.
+    pub(super) fn build_filter_tables(&self) {
+        // The union of several sets has tables of its own.
+        if let [(ids, _)] = self.get_groups() {
+            ids.build_tables();
+        }
+    }
+
     fn get_groups(&self) -> &[(Arc<IdSet>, Arc<Patch>)] {
         self.groups.get_or_init(|| group_ids(self.list_patches()))
     }

@@ -6,9 +6,9 @@ use hashbrown::HashTable;
 use roaring::RoaringBitmap;
 
 use super::log_level::{IdChanges, Level};
-use super::{Extent, FormatError, IdLimit, LogIndex, LogPatches, SegmentData};
-use crate::RowId;
+use super::{Extent, FormatError, IdLimit, LogIndex, LogPatches, Segment, SegmentData};
 use crate::rows::{IdHash, IdReference, IdUnion, RowMask};
+use crate::{IdColumn, RowId};
 
 /// A level merges into the one before unless that is this many times larger.
 const LEVEL_SIZE_RATIO: usize = 4;
@@ -64,15 +64,15 @@ impl LogView {
             }
         }
         while let Some(older) = levels.pop_if(|older| older.changes.len() <= LEVEL_SIZE_RATIO * table.len()) {
-            let mut merged =
+            let older =
                 Arc::try_unwrap(older).map_or_else(|older| older.changes.clone(), |older| older.changes);
-            for newer in table {
-                let has_same_id = |older: &IdChanges| older.get_id(entries) == newer.get_id(entries);
-                (merged.entry(compute_hash(&newer), has_same_id, compute_hash))
-                    .and_modify(|older| {
-                        *older = IdChanges { first_entry_index: older.first_entry_index, ..newer }
-                    })
-                    .or_insert(newer);
+            let (mut merged, smaller) =
+                if older.len() < table.len() { (table, older) } else { (older, table) };
+            for changes in smaller {
+                let has_same_id = |other: &IdChanges| other.get_id(entries) == changes.get_id(entries);
+                (merged.entry(compute_hash(&changes), has_same_id, compute_hash))
+                    .and_modify(|other| *other = other.combine_with(changes))
+                    .or_insert(changes);
             }
             table = merged;
         }
@@ -86,6 +86,12 @@ impl LogView {
         }
     }
 
+    /// Builds the tables that the first search would otherwise build, while all other searches wait for it.
+    pub fn build_search_tables(&self) {
+        self.levels.iter().for_each(|level| level.build_hashes(&self.entries));
+        self.patches.build_filter_tables();
+    }
+
     /// Returns whether the log upserts or deletes `id`, which hides any row with that id in the runs.
     pub fn masks(&self, id: &RowId) -> bool {
         self.find_first_entry(id).is_some()
@@ -94,12 +100,7 @@ impl LogView {
     /// Returns the index of the first entry that upserts or deletes `id`.
     #[inline]
     pub(crate) fn find_first_entry(&self, id: &RowId) -> Option<usize> {
-        self.find_first_change(id.into())
-    }
-
-    /// Like [`Self::find_first_entry`], for a borrowed id.
-    #[inline]
-    pub(crate) fn find_first_change(&self, id: IdReference<'_>) -> Option<usize> {
+        let id = IdReference::from(id);
         let hash = self.levels.first().map(|_| id.compute_hash())?;
         Some(
             self.levels
@@ -107,6 +108,32 @@ impl LogView {
                 .find_map(|level| level.find_changes(&self.entries, id, hash))?
                 .first_entry_index as usize,
         )
+    }
+
+    /// Returns whether the levels from `first_level_index` on change `id` within the first `entry_count` entries.
+    #[inline]
+    pub(crate) fn masks_in_levels(
+        &self,
+        first_level_index: usize,
+        entry_count: usize,
+        id: IdReference<'_>,
+    ) -> bool {
+        let levels = &self.levels[first_level_index..];
+        let Some(hash) = levels.first().map(|_| id.compute_hash()) else { return false };
+        levels.iter().any(|level| level.masks_id(&self.entries, entry_count, id, hash))
+    }
+
+    /// Returns a bitmap like those of [`Self::find_masked_positions`] for each leading level that has at least `min_id_count`
+    /// ids. `ids` are the resident ones of `segment`.
+    pub(crate) fn mask_large_levels(
+        &self,
+        min_id_count: usize,
+        entry_count: usize,
+        segment: &Segment,
+        ids: &IdColumn,
+    ) -> Vec<Arc<RoaringBitmap>> {
+        let levels = self.levels.iter().take_while(|level| level.changes.len() >= min_id_count);
+        levels.map(|level| level.look_up_masked_positions(&self.entries, entry_count, segment, ids)).collect()
     }
 
     /// Returns the pages that [`Self::find_masked_positions`] needs and that `data` lacks.

@@ -167,9 +167,11 @@ proptest! {
     #[test]
     fn every_log_view_matches_a_replay(changes in prop::collection::vec((0..40u64, 0..12u64, 0..6u64), 1..30)) {
         let (mut view, mut newest, mut snapshots) = (LogView::default(), BTreeMap::new(), Vec::new());
+        let mut first_entries = BTreeMap::new();
         for (entry, (first, upsert_count, delete_count)) in changes.into_iter().enumerate() {
             let rows = create_rows(first..first + upsert_count, 1);
             let deletes = create_rows(first + upsert_count..first + upsert_count + delete_count, 1).ids;
+            rows.ids.iter().chain(&deletes).for_each(|id| _ = first_entries.entry(id.clone()).or_insert(entry));
             newest.extend((0..).zip(&rows.ids).map(|(position, id)| (id.clone(), Some((entry, position)))));
             newest.extend(deletes.iter().map(|id| (id.clone(), None)));
             view.push(create_log(entry as u128, &rows, &deletes).0);
@@ -178,7 +180,8 @@ proptest! {
         for (view, newest) in snapshots {
             let changed_ids = view.list_changed_ids([]);
             prop_assert!(changed_ids.list_indexes().map(|index| changed_ids.get_id(index)).eq(newest.keys().cloned()));
-            prop_assert!(newest.keys().all(|id| view.masks(id)));
+            prop_assert!(newest.keys().all(|id| view.masks(id) && view.find_first_entry(id) == Some(first_entries[id])));
+            prop_assert!((0..).zip(newest.keys()).all(|(index, id)| changed_ids.find_index(id) == Some(index)));
             prop_assert_eq!(view.get_live_row_count() as usize, newest.values().flatten().count());
             for (entry_index, entry) in view.get_entries().iter().enumerate() {
                 for position in 0..entry.index.get_segment().get_row_count() {

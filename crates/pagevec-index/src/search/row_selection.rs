@@ -7,8 +7,9 @@ use pagevec_vector::{RowSelector, TILE_ROW_COUNT, iterate_set_bits};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::{LogMask, ScanQuery};
-use crate::{FormatError, IdColumn, ResolvedFilter, SegmentData};
+use super::ScanQuery;
+use super::log_mask::ResidentMask;
+use crate::{FormatError, ResolvedFilter, SegmentData};
 
 /// Matches are dense in a group if each of its two sampled blocks has this many.
 const MIN_DENSE_MATCH_COUNT: u32 = 2;
@@ -107,8 +108,7 @@ impl ScanStatistics {
 pub(super) struct RowSelection<'a> {
     data: &'a SegmentData,
     pub filter: Option<ResolvedFilter<'a>>,
-    /// Resident ids are tested one by one, since a scan meets few of them.
-    log_mask: Option<(&'a LogMask, &'a IdColumn)>,
+    log_mask: Option<ResidentMask<'a>>,
     /// The masked positions of a segment with paged ids.
     masked_positions: Vec<Arc<RoaringBitmap>>,
     /// Restricts the scan to these ascending rows.
@@ -129,7 +129,7 @@ impl<'a> RowSelection<'a> {
         Ok(Self {
             data,
             filter: filter.filter(|filter| !filter.matches_everything()),
-            log_mask: log_mask.zip(ids),
+            log_mask: log_mask.and_then(|mask| ResidentMask::new(mask, &data.segment)),
             masked_positions: paged_mask.map_or(Ok(Vec::new()), |mask| mask.find_masked_positions(data))?,
             listed_rows: None,
             statistics: ScanStatistics::default(),
@@ -208,7 +208,7 @@ impl<'a> RowSelection<'a> {
         let position = self.data.segment.get_first_position() + row;
         self.data.is_deleted(position)
             || self.masked_positions.iter().any(|bitmap| bitmap.contains(position))
-            || self.log_mask.is_some_and(|(mask, ids)| mask.contains(ids.get_key(row as usize)))
+            || self.log_mask.as_ref().is_some_and(|mask| mask.contains_row(row))
     }
 
     /// Returns the number of scanned rows that match, less the deleted ones within `bound`.

@@ -278,13 +278,14 @@ impl VersionCache {
             entry.recent_indexes.lock().clear();
             _ = self.changes.send(RunSetChange::Removed(namespace.name.clone()));
         }
-        let admission = self.admit_log_load(namespace, &head).await;
+        let admission = self.admit_log_load(namespace, &head.log).await;
         let result = self.build_version(namespace, head.clone(), self.get_loaded_version(namespace)).await;
         let snapshot = Arc::new(self.check_for_lost_object(namespace, &head, result).await?);
         let (previous, index_without_log) = {
             let mut loaded = entry.snapshot.lock();
             (loaded.replace(snapshot.clone()), entry.index_without_log.lock().take())
         };
+        self.release_preloaded_log(namespace, head.version);
         drop(admission);
         let previous_index = previous.map(|previous| previous.index.clone()).or(index_without_log);
         if previous_index.as_ref().is_none_or(|previous| !Arc::ptr_eq(previous, &snapshot.index)) {
@@ -444,9 +445,15 @@ impl RunSetSource for VersionCache {
     ) -> BoxFuture<'_, Result<LogView>> {
         Box::pin(async move {
             let namespace = self.namespaces.open(&name)?;
+            // A version takes over the preloaded log before that is released, so this is read first.
+            let preloaded = self.get_preloaded_log(&namespace).map(|preloaded| preloaded.0.clone());
             let known =
                 self.get_loaded_version(&namespace).map(|known| (known.head.clone(), known.log.clone()));
             let (known_head, mut known_log) = known.unwrap_or_default();
+            let has_extents = |log: &LogView| log.count_common_entries(extents) == extents.len();
+            if let Some(log) = preloaded.filter(|log| !has_extents(&known_log) && has_extents(log)) {
+                return Ok(log);
+            }
             // An older object that `known_log` lacks belongs to a pinned or a flushed version.
             let newer_extents = extents.iter().rev().take_while(|extent| {
                 let epoch = get_epoch(extent.artifact_id);

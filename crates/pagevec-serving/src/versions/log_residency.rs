@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use pagevec_catalog::LogEntry;
 use pagevec_cluster::Role;
 use pagevec_storage::Retention;
 use tokio::time::{Instant, sleep};
@@ -11,7 +12,6 @@ use super::cache::VersionCache;
 use super::log_sections::MAX_URGENT_BYTES;
 use crate::namespace::Namespace;
 use crate::segments::MAX_MEMORY_FILL_RATIO;
-use crate::state::Head;
 
 /// A log that was used within this time is released only for a first replica: each of its queries would reload it.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(10);
@@ -22,13 +22,19 @@ const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl VersionCache {
-    /// Releases logs of other namespaces until that of `head` fits. If it still does not, a large load waits for those
+    /// Releases logs of other namespaces until that of `entries` fits. If it still does not, a large load waits for those
     /// in progress, whose logs it can then release. The result counts the load until it is dropped.
-    pub(super) async fn admit_log_load(&self, namespace: &Namespace, head: &Head) -> impl Drop {
+    pub(super) async fn admit_log_load(&self, namespace: &Namespace, entries: &[LogEntry]) -> impl Drop {
         let loaded_version =
             self.get_loaded_version(namespace).and_then(|loaded| Some(loaded.head.log.last()?.version));
-        let new_entries = head.log.iter().rev().take_while(|entry| Some(entry.version) > loaded_version);
-        let byte_count: u64 = new_entries.map(|entry| entry.estimate_index_bytes()).sum();
+        let new_entries = entries.iter().rev().take_while(|entry| Some(entry.version) > loaded_version);
+        let preloaded_sections =
+            self.get_preloaded_log(namespace).map(|log| log.1.clone()).unwrap_or_default();
+        let is_missing = |entry: &&LogEntry| {
+            preloaded_sections.iter().all(|section| section.index.get_extent().artifact_id != entry.id)
+        };
+        let byte_count: u64 = new_entries.filter(is_missing).map(LogEntry::estimate_index_bytes).sum();
+        drop(preloaded_sections);
         let log_loads = &self.page_loader.load_limits.log_loads;
         let get_loading_bytes = || log_loads.byte_count.load(Ordering::SeqCst);
         let try_fit = || self.release_logs(get_loading_bytes() + byte_count, Some(namespace));

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::join3;
 use pagevec_catalog::{
     IdempotencyRecord, Receipt, WriteIdentity, make_artifact_id, update_head_history, write_pinned_head,
 };
@@ -390,6 +390,13 @@ impl Committer {
                     receipts.idempotency.records.push(record);
                 }
             }
+            let version_cache = &self.target_resolver.version_cache;
+            let _index_section = head.find_own_log_entry().zip(log_object.as_ref()).map(|(entry, object)| {
+                let recent_logs = &version_cache.log_fetcher.recent_logs;
+                recent_logs.insert_section(&namespace.name, entry.id, object, entry.index_length)
+            });
+            let preload =
+                version_cache.broadcast_preload(namespace, &base.head, &head, self.limits.write_timeout);
             let store_log = self.store_log_object(namespace, &head, log_object);
             let update_archives = async {
                 let marker =
@@ -399,7 +406,7 @@ impl Committer {
                     .await
                     .map(|archives| (archives, marker))
             };
-            let (log_result, archives) = join(store_log, update_archives).await;
+            let (log_result, archives, ()) = join3(store_log, update_archives, preload).await;
             if archives.is_err() {
                 // A recovery would take the object for a lost write.
                 self.head_reader.discard_log_object(namespace, &head);
@@ -507,17 +514,8 @@ impl Committer {
     /// Stores the object of [`Head::find_commit_artifact_id`]. `bytes` is [`Proposal::log_object`].
     async fn store_log_object(&self, namespace: &Namespace, head: &Head, bytes: Option<Bytes>) -> Result<()> {
         let Some(id) = head.find_commit_artifact_id() else { return Ok(()) };
-        let bytes = bytes.unwrap_or_default();
-        Artifacts::new(&self.store, &namespace.name, Priority::Head).put(id, 0, bytes.clone()).await?;
-        if let Some(entry) = head.find_own_log_entry() {
-            let index_section = Bytes::copy_from_slice(&bytes[..entry.index_length as usize]);
-            self.target_resolver.version_cache.log_fetcher.recent_logs.insert(
-                &namespace.name,
-                id,
-                index_section,
-            );
-        }
-        Ok(())
+        let artifacts = Artifacts::new(&self.store, &namespace.name, Priority::Head);
+        artifacts.put(id, 0, bytes.unwrap_or_default()).await
     }
 }
 

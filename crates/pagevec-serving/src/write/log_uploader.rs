@@ -5,7 +5,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytes::Bytes;
 use pagevec_catalog::{LogEntry, format_part_key, get_epoch, make_artifact_id};
 use pagevec_cluster::Cluster;
 use pagevec_error::Result;
@@ -24,7 +23,7 @@ use crate::limits::Limits;
 use crate::memory_pool::MemoryPool;
 use crate::namespace::Namespace;
 use crate::state::Head;
-use crate::versions::{LogFetcher, make_upload_nonce};
+use crate::versions::{LogFetcher, SectionBytes, make_upload_nonce};
 
 /// An upload takes at most this fraction of the write timeout.
 const UPLOAD_TIMEOUT_DIVISOR: u32 = 3;
@@ -66,6 +65,8 @@ pub struct LogUpload {
     /// An [`Operation::Upload`].
     pub operation: Arc<Operation>,
     pub may_be_committed: bool,
+    /// The query nodes fetch it before the swap.
+    _index_section: Arc<SectionBytes>,
     key: String,
     cluster: Arc<Cluster>,
     store: Store,
@@ -160,13 +161,17 @@ impl LogUploader {
         let upload = LogUpload {
             operation: Arc::new(Operation::Upload(write)),
             may_be_committed: false,
+            _index_section: self.log_fetcher.recent_logs.insert_section(
+                &namespace.name,
+                id,
+                &bytes,
+                index_length,
+            ),
             key: format_part_key(&namespace.name, id, 0),
             cluster: self.cluster.clone(),
             store: self.store.clone(),
         };
-        let index_section = Bytes::copy_from_slice(&bytes[..index_length as usize]);
         Artifacts::new(&self.store, &namespace.name, Priority::Head).put(id, 0, bytes).await?;
-        self.log_fetcher.recent_logs.insert(&namespace.name, id, index_section);
         metrics::counter!("pagevec_log_uploads_total").increment(1);
         Ok(Some(upload))
     }

@@ -3,6 +3,7 @@
 //! Every operation of a [`Simulation`] checks its result against the model, so a scenario only has to reach
 //! the state in question.
 
+mod bulk_deletes;
 mod code_widths;
 mod collection;
 mod commits;
