@@ -14,6 +14,7 @@ mod handover;
 mod key_client;
 mod key_server;
 mod key_shard;
+mod key_tree;
 mod locator;
 mod overlays;
 mod pages;

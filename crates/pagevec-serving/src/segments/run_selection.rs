@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use pagevec_catalog::{Layout, can_region_hold_key};
+use pagevec_catalog::Layout;
 use pagevec_index::{IndexView, Metric, SegmentPruner};
 
 use super::run_set::{RunSet, RunState};
@@ -32,11 +32,9 @@ impl RunSet {
 
     /// Selects the runs of [`Layout::Partitioned`] that can hold a key with one of `key_hashes`.
     pub fn select_key_runs(self: &Arc<Self>, key_hashes: BTreeSet<u64>) -> RunSelection {
-        let selection = self.select_runs(|run| {
-            Layout::Partitioned.contains_region(&run.region)
-                && key_hashes.iter().any(|&key_hash| can_region_hold_key(&run.region, key_hash))
-        });
-        RunSelection { key_hashes: Some(key_hashes.into_iter().collect()), ..selection }
+        let key_hashes: Arc<[u64]> = key_hashes.into_iter().collect();
+        let run_indexes = self.find_key_runs(&key_hashes).into();
+        RunSelection { run_set: self.clone(), run_indexes, key_hashes: Some(key_hashes) }
     }
 
     fn select_runs(self: &Arc<Self>, is_selected: impl Fn(&RunState) -> bool) -> RunSelection {

@@ -1,6 +1,6 @@
 //! The runs of one manifest, and their placement.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use pagevec_catalog::{DeleteSet, Layout, Overlay, RegionPath, ShardAssignment, can_region_hold_key};
 use pagevec_index::{CodeWidth, IndexView, PatchedAttributes, RunInfo, RunShards, RunTop, SegmentInfo};
@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::assignment::Assignment;
 use super::fleet::{Fleet, Fleets};
+use super::key_tree::KeyTree;
 use super::pages::{NamespaceKey, PageKey};
 use super::placement::ShardNode;
 use super::usage::MemoryUsage;
@@ -50,6 +51,8 @@ pub struct RunSet {
     pub(super) stored_shards: Arc<[RunShards]>,
     pub(super) shard_nodes: Vec<ShardNode>,
     run_indexes: FxHashMap<u128, usize>,
+    /// The runs of [`Layout::Partitioned`].
+    key_tree: OnceLock<KeyTree>,
     pub(crate) patched_attributes: PatchedAttributes,
     usage: MemoryUsage,
     routes: Mutex<Option<Arc<Routes>>>,
@@ -78,6 +81,7 @@ impl RunSet {
         }
         Self {
             run_indexes: runs.iter().map(|run| run.info.id).zip(0..).collect(),
+            key_tree: OnceLock::new(),
             patched_attributes,
             namespace: NamespaceKey::new(namespace),
             run_list_hash: xxhash_rust::xxh3::xxh3_128(&run_id_bytes),
@@ -95,6 +99,13 @@ impl RunSet {
 
     pub fn find_run_index(&self, run_id: u128) -> Option<usize> {
         self.run_indexes.get(&run_id).copied()
+    }
+
+    /// Returns the ascending indexes of the runs of [`Layout::Partitioned`] that can hold a key with one of `key_hashes`.
+    pub(super) fn find_key_runs(&self, key_hashes: &[u64]) -> Vec<usize> {
+        let regions = self.runs.iter().map(|run| &run.region[..]).enumerate();
+        let regions = regions.filter(|(_, region)| Layout::Partitioned.contains_region(region));
+        self.key_tree.get_or_init(|| KeyTree::new(regions)).find_runs(key_hashes)
     }
 
     /// Returns the index in this set of the run that has `view_index` in `view`.
