@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::TryFutureExt;
 use futures::future::{Either, Ready, ready};
 use pagevec_error::Result;
-use pagevec_storage::{SharedLoad, SingleFlight};
+use pagevec_storage::{SharedLoad, SingleFlight, WakeFilter};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -35,7 +35,8 @@ impl<K: Clone + Eq + Hash + Send + 'static, T: Clone + Send + Sync + 'static> Re
         }
         Either::Right(self.unfinished_reads.join_load(key, |key| {
             let (read, key, results) = (start_read(key), key.clone(), self.results.clone());
-            read.inspect_ok(move |result| _ = results.lock().insert(key, result.clone()))
+            // Each wakeup of a round polls all of its reads.
+            WakeFilter::new(read).inspect_ok(move |result| _ = results.lock().insert(key, result.clone()))
         }))
     }
 }
