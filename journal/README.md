@@ -67,6 +67,7 @@ An entry describes the code of its time, and its decision is current unless mark
 
 - [CPU time of a query on running nodes](query-cpu.md)
 - [CPU time outside the search](task-handoffs.md)
+- [What a query costs besides its search, at hundreds of runs](query-overhead.md)
 - [CPU time of the store client](store-client-cpu.md)
 - [HTTP layer: JSON cost, memory bounds and the allocator](http-layer.md)
 - [Stage times of a query](stage-times.md)
