@@ -32,7 +32,7 @@ source "$directory/settings"
 : "${ROWS:?set ROWS to the number of generated rows}" "${PAGEVEC_API_KEY:?set a bearer key}"
 : "${NAMESPACE:=bench}" "${BYTES_PER_ROW:=640}" "${OUTPUT_DIRECTORY:=$directory/output}"
 : "${TRUTH_QUERY_COUNT:=600}" "${CLASS_TRUTH_QUERY_COUNT:=100}" "${TRUTH_NEIGHBOR_COUNT:=40}"
-: "${SEED:=0}" "${STORE_COPY_COUNT:=2}" "${ZONE_COUNT:=3}"
+: "${SEED:=0}" "${STORE_COPY_COUNT:=2}" "${ZONE_COUNT:=3}" "${SHARES_PER_HOST:=16}"
 : "${BINARY_DIRECTORY:=target/release}" "${NODE_BINARY:=$BINARY_DIRECTORY/pagevec}"
 : "${LISTEN_ADDRESS:=0.0.0.0}" "${BASE_PORT:=9000}" "${FIRST_CORE:=0}" "${QUERY_NODE_COUNT:=0}"
 # The clients read the earlier histories and group the queries by topic before a load starts.
@@ -188,9 +188,26 @@ import_rows() {
     fi
 }
 
+# Succeeds if this host is the first to claim the share $1.
+claim_share() {
+    fetch_url --retry 5 -X PUT -H 'If-None-Match: *' --data "$indexer_index" "$results_url/$NAMESPACE.share-$1" 2>/dev/null ||
+        [[ $(wait_for_value "$NAMESPACE.share-$1") == "$indexer_index" ]]
+}
+
+# The hosts claim small shares in ascending order, so a slow host uploads fewer. A repetition resumes at the host's last one.
 upload_rows() {
-    "$bench" load-generated "${dataset[@]}" --namespace "$NAMESPACE" --urls "$indexer_url" --step upload \
-        --import-id "$1" --share "$indexer_index/$indexer_count"
+    local share_count=$((indexer_count * SHARES_PER_HOST)) share next_share
+    share=$(fetch_url "$results_url/$NAMESPACE.last-share-$indexer_index" 2>/dev/null || echo "$indexer_index")
+    while ((share < share_count)); do
+        publish_value "$NAMESPACE.last-share-$indexer_index" "$share"
+        if claim_share "$share"; then
+            publish_value "$NAMESPACE.next-share" $((share + 1))
+            "$bench" load-generated "${dataset[@]}" --namespace "$NAMESPACE" --urls "$indexer_url" --step upload \
+                --import-id "$1" --share "$share/$share_count"
+        fi
+        next_share=$(wait_for_value "$NAMESPACE.next-share")
+        share=$((next_share > share ? next_share : share + 1))
+    done
     publish_value "$NAMESPACE.uploaded-$indexer_index" "$SECONDS"
 }
 
@@ -297,7 +314,8 @@ sweep_rates() {
     for query_rate in ${3//,/ }; do apply_load "$1-$query_rate" "$2" "$query_rate" "${@:4}"; done
 }
 
-# Usage: sweep_classes NAME SECONDS CLASS,... QUERY_RATE. A class is "plain", "short" or the name of a filter.
+# Usage: sweep_classes NAME SECONDS CLASS,... QUERY_RATE [WRITE_RATE [options of `pagevec-bench run`]]
+# A class is "plain", "short" or the name of a filter.
 sweep_classes() {
     local class options
     for class in ${3//,/ }; do
@@ -306,7 +324,7 @@ sweep_classes() {
         short) options=(--short-query-fraction 1) ;;
         *) options=(--filter "$(find_filter "$class")") ;;
         esac
-        apply_load "$1-$class" "$2" "$4" 0 --scored-query-count "$CLASS_TRUTH_QUERY_COUNT" "${options[@]}"
+        apply_load "$1-$class" "$2" "$4" "${5:-0}" --scored-query-count "$CLASS_TRUTH_QUERY_COUNT" "${options[@]}" "${@:6}"
     done
 }
 
@@ -375,7 +393,7 @@ load) # NAME SECONDS QUERY_RATE WRITE_RATE [options of `pagevec-bench run`]
 sweep) # NAME SECONDS QUERY_RATE,... WRITE_RATE [options of `pagevec-bench run`]
     start_job load sweep_rates "$@"
     ;;
-sweep-classes) # NAME SECONDS CLASS,... QUERY_RATE
+sweep-classes) # NAME SECONDS CLASS,... QUERY_RATE [WRITE_RATE [options of `pagevec-bench run`]]
     start_job load sweep_classes "$@"
     ;;
 run-job) # internal: NAME FUNCTION [ARGUMENT...]
