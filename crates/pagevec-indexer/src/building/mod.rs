@@ -10,6 +10,7 @@ pub mod overlay_layers;
 pub mod patched_rows;
 pub mod run_builder;
 pub mod source;
+pub mod step_durations;
 pub mod step_runner;
 pub mod worker;
 pub mod worker_pool;

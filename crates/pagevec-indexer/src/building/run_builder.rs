@@ -2,6 +2,7 @@
 
 mod partitioning;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -312,8 +313,10 @@ impl Build<'_> {
 
     /// Builds `sources` below the region `path`. Below the root, it builds the global layout.
     async fn build_descendants(&self, sources: Vec<Source>, path: RegionPath) -> Result<()> {
-        let leaves = self.partition_rows(sources, &path).await?.into_iter();
-        let builds = leaves.map(|(path, sources)| self.build_region(sources, path, false));
+        let mut leaves = Vec::from_iter(self.partition_rows(sources, &path).await?);
+        // The job ends with its last build, so the shortest ones start last.
+        leaves.sort_by_cached_key(|(_, sources)| Reverse(Size::from_sources(sources).byte_count));
+        let builds = leaves.into_iter().map(|(path, sources)| self.build_region(sources, path, false));
         join_steps(builds.collect()).await.map(drop)
     }
 

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use pagevec_catalog::get_epoch;
 use pagevec_cluster::{Cluster, Rpc};
 use pagevec_error::Result;
+use pagevec_index::estimate_text_build_factor;
 
 pub use self::build::BuildRun;
 pub use self::context::{StepHeader, Worker};
@@ -31,7 +32,48 @@ pub use self::split_keys::ChooseKeySplit;
 pub use self::train::{
     MIN_SAMPLE_ROW_COUNT, RefitSplitter, SampleRequest, TrainBasis, TrainPartitioner, choose_sampled_sources,
 };
+use crate::building::source::Size;
 use crate::collection::revocation::RevocableTasks;
+
+/// A request that `StepRunner` schedules.
+pub trait Step: Rpc {
+    /// Whether no later step of the job depends on the reply.
+    const IS_FINAL: bool = false;
+
+    /// Returns the size to which the duration is proportional, or 0 if it is bounded by a constant.
+    fn get_input_bytes(&self) -> u64 {
+        0
+    }
+}
+
+impl Step for ChooseKeySplit {}
+impl Step for DescribeParts {}
+impl Step for FindDuplicates {}
+impl Step for PartitionIds {}
+impl Step for RefitSplitter {}
+impl Step for TrainBasis {}
+impl Step for TrainPartitioner {}
+
+impl Step for BuildRun {
+    const IS_FINAL: bool = true;
+
+    fn get_input_bytes(&self) -> u64 {
+        let text_factor = estimate_text_build_factor(&self.options.text_indexes);
+        Size::from_sources(&self.sources).estimate_build_bytes(self.dimension, text_factor)
+    }
+}
+
+impl Step for PartitionRows {
+    fn get_input_bytes(&self) -> u64 {
+        Size::from_sources(&self.sources).byte_count
+    }
+}
+
+impl Step for ScanRows {
+    fn get_input_bytes(&self) -> u64 {
+        Size::from_sources(&self.sources).byte_count
+    }
+}
 
 pub fn register_worker(cluster: &Cluster, tasks: &Arc<RevocableTasks>, worker: Worker) {
     let worker = &Arc::new(worker);
