@@ -13,6 +13,6 @@ those of overlays.
 **Cost.** Up to 64 such scans per complete check, or 128 if a filter matches nothing. That check runs when 1% of the rows have changed. A scan takes about 7 ns per row in the
 segments that may match, or 28 CPU seconds for 4 billion rows (calculated).
 
-**Not done.** The check keeps no query near deleted rows, because a query that is derived from a row must be erased with it. Deletes get the same further stages as filters.
+[Group limits and deleted rows](recall-check-ignores-groups-and-deleted-clusters.md) followed later.
 
 **Test.** The last case of `a_search_that_misses_the_rows_behind_excluded_ones_raises_an_alarm`.

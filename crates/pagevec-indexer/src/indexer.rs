@@ -107,6 +107,7 @@ impl Indexer {
             environment: environment.clone(),
             scanner,
             segment_client: segment_client.clone(),
+            query_service: serving.query_service.clone(),
         });
         let replica_count = serving.segment_locator.get_replica_count();
         let fleet_monitor = Arc::new(FleetMonitor::new(cluster.clone(), config.clone(), replica_count));

@@ -181,7 +181,7 @@ impl<'a> Trial<'a> {
     async fn confirm_recall(
         &self,
         base: &LoadedVersion,
-        index: &LoadedIndex,
+        index: &Arc<LoadedIndex>,
         set: &ValidationSet,
     ) -> Result<Option<(f64, usize)>> {
         let CandidateBuilder { validator, artifacts, rebase_search_limits: limits, .. } = self.builder;
@@ -277,7 +277,7 @@ fn choose_scope(
 async fn check_recall(
     builder: &CandidateBuilder,
     base: &LoadedVersion,
-    index: &LoadedIndex,
+    index: &Arc<LoadedIndex>,
     set: &mut ValidationSet,
     kind: EditKind,
 ) -> Result<CheckOutcome> {

@@ -4,6 +4,7 @@
 //! merges the results. A new query has not been compared with older runs, which `reading` does in a trial or in
 //! a validation job. Their results reach a later index as an `update`. `searcher` runs the queries.
 
+mod deleted_clusters;
 mod reading;
 pub mod recall_check;
 pub mod recall_service;

@@ -1,21 +1,26 @@
 //! The recall check: validation queries on a candidate index choose its search effort before it is published.
 
 mod attribute_filter;
+mod group_limit;
 mod measurement;
 mod partitioned_layout;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use futures::future::try_join_all;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use pagevec_catalog::RecallAlarm;
 use pagevec_error::Result;
 use pagevec_index::{
     Attributes, DEFAULT_EFFORT, EffortBoost, ExactQuery, Filter, MAX_EFFORT, Operator, RowId, SearchOutput,
+    Value,
 };
 use tokio::time::{Instant, timeout_at};
 
 use self::attribute_filter::{AttributeFilter, choose_attribute_filter};
+use self::group_limit::run_group_query;
 pub use self::measurement::compute_strict_recall;
 use self::measurement::{EXTRA_EFFORT_STEP, MAX_EXTRA_EFFORT, Measurement, SAFE_RECALL, Sample};
 pub use self::partitioned_layout::PartitionAnswer;
@@ -48,13 +53,21 @@ enum FilterKind {
     Attribute,
     /// See [`Searcher::search_partition`].
     PartitionKey,
+    /// See [`run_group_query`].
+    GroupLimit,
+    /// No filter, but the queries are those of [`Searcher::draw_deleted_rows`].
+    DeletedRows,
 }
 
 impl FilterKind {
     fn create_id_filter(self, class: QueryClass, neighbors: &[(RowId, f32)]) -> Option<Filter> {
         let mut ids: Vec<RowId> = neighbors.iter().map(|row| row.0.clone()).collect();
         match self {
-            Self::Unfiltered | Self::Attribute | Self::PartitionKey => None,
+            Self::Unfiltered
+            | Self::Attribute
+            | Self::PartitionKey
+            | Self::GroupLimit
+            | Self::DeletedRows => None,
             Self::WithoutNearest => {
                 ids.truncate(class.get_excluded_count().min(ids.len().saturating_sub(RECALL_DEPTH)));
                 (!ids.is_empty()).then(|| !Filter::id_in(ids))
@@ -81,6 +94,9 @@ const FILTERED_KINDS: [QueryKind; 3] = [
     (QueryClass::Exclusion, FilterKind::IdRange),
     (QueryClass::Exclusion, FilterKind::Attribute),
 ];
+/// The queries whose nearest rows a limit or deletes exclude.
+const INDIRECT_EXCLUSION_KINDS: [QueryKind; 2] =
+    [(QueryClass::Exclusion, FilterKind::GroupLimit), (QueryClass::Exclusion, FilterKind::DeletedRows)];
 
 /// A setting is raised when the recall is below `minimum`, until it reaches `target`. The margin over
 /// [`REQUIRED_RECALL`] covers the sampling error.
@@ -92,6 +108,9 @@ struct RecallLimits {
 const ROW_LIMITS: RecallLimits = RecallLimits { minimum: 0.96, target: 0.97 };
 /// A derived query is still near its source rows, so a text on a new subject misses up to twice as many neighbors.
 const DERIVED_LIMITS: RecallLimits = RecallLimits { minimum: 0.97, target: 0.98 };
+/// These queries are the worst cases of their kind, and all others pay for the settings that they raise.
+const INDIRECT_EXCLUSION_LIMITS: RecallLimits =
+    RecallLimits { minimum: REQUIRED_RECALL, target: REQUIRED_RECALL };
 
 /// The search settings of an index.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -117,16 +136,16 @@ pub trait Searcher: Sync {
         settings: SearchSettings,
     ) -> impl Future<Output = Result<Option<SearchOutput>>> + Send;
 
-    /// Returns the distances of the [`RECALL_DEPTH`] nearest rows that match `filter`, from a scan of all codes. Returns
-    /// `None` if that reaches its limit.
-    fn find_exact_distances(
+    /// Returns the ids and the distances of the [`RECALL_DEPTH`] nearest rows that match `filter`, from a scan of all codes.
+    /// Returns `None` if that reaches its limit.
+    fn find_exact_rows(
         &self,
         query: &ExactQuery,
         _query_number: u32,
         filter: Filter,
-    ) -> impl Future<Output = Result<Option<Vec<f32>>>> + Send {
+    ) -> impl Future<Output = Result<Option<Vec<(RowId, f32)>>>> + Send {
         let settings = SearchSettings { effort: MAX_EFFORT, boost: EffortBoost::default() };
-        self.search(query, Some(filter), settings).map_ok(|output| output.as_ref().map(list_distances))
+        self.search(query, Some(filter), settings).map_ok(|output| output.map(list_rows))
     }
 
     /// Returns the attributes that validation queries filter on.
@@ -137,6 +156,38 @@ pub trait Searcher: Sync {
 
     /// Returns the ids of the live rows that match `filter`, which must bound their number.
     fn select_ids(&self, filter: Filter) -> impl Future<Output = Result<Vec<RowId>>> + Send;
+
+    /// Returns those of [`Self::list_attribute_names`] that `limit.per` accepts.
+    fn list_group_attribute_names(&self) -> Vec<&str> {
+        Vec::new()
+    }
+
+    /// Returns the value of one of those attributes for each live row among `ids`.
+    fn select_values(
+        &self,
+        _name: &str,
+        _ids: Vec<RowId>,
+    ) -> impl Future<Output = Result<BTreeMap<RowId, Option<Value>>>> + Send {
+        std::future::ready(Ok(BTreeMap::new()))
+    }
+
+    /// Runs a client's request for `top_k` rows with a limit of one per value of the attribute `name`. Returns `None` if
+    /// it reaches a limit.
+    fn search_groups(
+        &self,
+        _query: &ExactQuery,
+        _name: &str,
+        _top_k: usize,
+        _settings: SearchSettings,
+    ) -> impl Future<Output = Result<Option<SearchOutput>>> + Send {
+        std::future::ready(Ok(None))
+    }
+
+    /// Returns up to `count` rows of the deleted clusters in the runs, with their live neighbors. Each call returns the same
+    /// ones. They are never stored, so they need no erasure.
+    fn draw_deleted_rows(&self, _count: usize) -> impl Future<Output = Result<&[ValidationQuery]>> + Send {
+        std::future::ready(Ok(&[][..]))
+    }
 
     /// Returns whether clients' queries can read a partitioned layout.
     fn has_partitioned_layout(&self) -> bool {
@@ -199,7 +250,7 @@ impl<S: Searcher> RecallCheck<'_, S> {
     ) -> Result<RecallReport> {
         let (effort, mut rows) = self.raise_effort(previous.effort, scope).await?;
         let (mut settings, mut derived_recalls) = (SearchSettings { effort, ..previous }, [None; 2]);
-        let mut filtered_recalls = [None; FILTERED_KINDS.len()];
+        let mut exclusion_query_recall = None;
         let mut partition_query_recall = None;
         if scope >= CheckScope::AllClasses {
             let extension = async {
@@ -215,11 +266,14 @@ impl<S: Searcher> RecallCheck<'_, S> {
                     self.raise_boost(DERIVED_KINDS, DERIVED_LIMITS, &mut settings, &rows, scope).await?;
                 let filtered =
                     self.raise_boost(FILTERED_KINDS, ROW_LIMITS, &mut settings, &rows, scope).await?;
-                Result::<_>::Ok((settings, derived, filtered, partition_recall))
+                let (kinds, limits) = (INDIRECT_EXCLUSION_KINDS, INDIRECT_EXCLUSION_LIMITS);
+                let indirect = self.raise_boost(kinds, limits, &mut settings, &rows, scope).await?;
+                let exclusion_recall = filtered.into_iter().chain(indirect).flatten().reduce(f64::min);
+                Result::<_>::Ok((settings, derived, exclusion_recall, partition_recall))
             };
             match run_until_deadline(self.deadline, extension).await {
                 Some(result) => {
-                    (settings, derived_recalls, filtered_recalls, partition_query_recall) = result?
+                    (settings, derived_recalls, exclusion_query_recall, partition_query_recall) = result?
                 }
                 // The unmeasured classes may need the effort that stored rows do not.
                 None if previous.boost.max_extra_effort > 0 || self.searcher.has_partitioned_layout() => {
@@ -228,7 +282,6 @@ impl<S: Searcher> RecallCheck<'_, S> {
                 None => scope = CheckScope::Rows,
             }
         }
-        let exclusion_query_recall = filtered_recalls.into_iter().flatten().reduce(f64::min);
         let alarm = if derived_recalls.iter().flatten().any(|&recall| recall < REQUIRED_RECALL) {
             Some(RecallAlarm::LowOutOfDistributionRecall)
         } else if exclusion_query_recall.is_some_and(|recall| recall < REQUIRED_RECALL) {
@@ -341,17 +394,32 @@ impl<S: Searcher> RecallCheck<'_, S> {
         settings: SearchSettings,
         threshold: f64,
     ) -> Result<Measurement> {
-        let queries: Vec<_> = self.queries.iter().filter(|query| query.class == class).collect();
-        let mut measurement = Measurement::default();
-        if matches!(filter_kind, FilterKind::Attribute) && self.searcher.list_attribute_names().is_empty() {
-            return Ok(measurement);
+        let mut queries: Vec<_> = self.queries.iter().filter(|query| query.class == class).collect();
+        match filter_kind {
+            FilterKind::Attribute if self.searcher.list_attribute_names().is_empty() => queries.clear(),
+            FilterKind::GroupLimit if self.searcher.list_group_attribute_names().is_empty() => {
+                queries.clear()
+            }
+            FilterKind::DeletedRows => {
+                queries = self.searcher.draw_deleted_rows(queries.len()).await?.iter().collect()
+            }
+            _ => {}
         }
+        // A group query that shows nothing has no answer in the measurement, and not a failed one.
+        let find_answer = |query| async move {
+            match filter_kind {
+                FilterKind::GroupLimit => {
+                    Ok(run_group_query(self.searcher, query, settings).await?.map(Some))
+                }
+                _ => self.run_query(query, filter_kind, settings).await.map(Some),
+            }
+        };
+        let mut measurement = Measurement::default();
         for batch in queries.chunks(BATCH_QUERY_COUNT) {
-            let searches: Vec<_> =
-                batch.iter().map(|query| self.run_query(query, filter_kind, settings)).collect();
+            let searches: Vec<_> = batch.iter().map(|query| find_answer(query).boxed()).collect();
             let mut answers = stream::iter(searches).buffered(CONCURRENT_QUERY_COUNT);
             while let Some(answer) = answers.try_next().await? {
-                measurement.add_answer(answer);
+                answer.into_iter().for_each(|answer| measurement.add_answer(answer));
             }
             if measurement.is_decisive(threshold) {
                 break;
@@ -406,6 +474,10 @@ impl<S: Searcher> RecallCheck<'_, S> {
 
 pub(super) fn list_distances(output: &SearchOutput) -> Vec<f32> {
     output.hits.iter().map(|hit| hit.distance).collect()
+}
+
+pub(super) fn list_rows(output: SearchOutput) -> Vec<(RowId, f32)> {
+    output.hits.into_iter().map(|hit| (hit.id, hit.distance)).collect()
 }
 
 fn choose_effort_step(measurement: &Measurement) -> u8 {

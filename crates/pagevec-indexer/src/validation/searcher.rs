@@ -5,23 +5,27 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::try_join_all;
+use pagevec_catalog::IndexPointer;
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::{
-    Attributes, DEFAULT_EFFORT, ExactQuery, Filter, IndexView, LogView, Operator, RowId, ScalarType, Schema,
-    Search, SearchOutput, SearchParameters, SearchRequest, SelectMode, SelectQuery, Strategy,
-    hash_partition_key,
+    AttributeOutput, AttributeSelect, Attributes, DEFAULT_EFFORT, ExactQuery, Filter, IndexView, LogView,
+    NeighborList, Operator, RowId, ScalarType, Schema, Search, SearchOutput, SearchParameters, SearchRequest,
+    SelectMode, SelectQuery, SelectReply, Strategy, Value, compute_tie_tolerance, hash_partition_key,
 };
 use pagevec_serving::state::{find_import, list_committed_imports};
-use pagevec_serving::{Artifacts, Backend, LoadedIndex, LoadedVersion, ReadSet};
+use pagevec_serving::{Artifacts, Backend, GroupLimit, LoadedIndex, LoadedVersion, ReadSet};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
-use super::sampling::{RECALL_DEPTH, ValidationQuery};
+use super::deleted_clusters::list_deleted_clusters;
+use super::sampling::{QueryClass, RECALL_DEPTH, ValidationQuery};
 use super::set::{NeighborLists, ValidationSet};
 use crate::scheduling::retry::retry_transient;
 use crate::validation::recall_check::{
-    CONCURRENT_QUERY_COUNT, PartitionAnswer, SearchSettings, Searcher, list_distances,
+    CONCURRENT_QUERY_COUNT, PartitionAnswer, SearchSettings, Searcher, list_distances, list_rows,
 };
 use crate::validation::validator::Validator;
 
@@ -40,6 +44,8 @@ const INITIAL_RESCAN_BYTES: u64 = MEMORY_PER_SEARCH / MEMORY_PER_RESCAN_BYTE;
 /// The ground truth of a partition with at most this many rows is an exhaustive search. That of a larger one, which must
 /// not be loaded whole, is the known neighbors that have its key.
 const MAX_EXHAUSTIVE_PARTITION_ROW_COUNT: u64 = 1 << 19;
+/// The deleted rows of a check are drawn from at least this many parts, if those have any.
+const DELETED_ROW_PART_COUNT: usize = 16;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Bounds the load that the trials of one namespace put on the query nodes.
@@ -74,14 +80,17 @@ struct PartitionQuery {
     exact_distances: Vec<f32>,
 }
 
-/// A filter, and the distances of the nearest rows that match it, unless their search has reached its limit.
-type ExactSearch = (Filter, Option<Vec<f32>>);
+/// A filter, and the nearest rows that match it, unless their search has reached its limit.
+type ExactSearch = (Filter, Option<Vec<(RowId, f32)>>);
 
 pub struct CandidateSearcher<'a> {
     validator: &'a Validator,
     limits: &'a SearchLimits,
     artifacts: &'a Artifacts,
-    index: &'a LoadedIndex,
+    index: &'a Arc<LoadedIndex>,
+    base: &'a LoadedVersion,
+    /// The union of [`list_schemas`].
+    schema: Schema,
     published_effort: u8,
     /// The name of the key, if `index` has a partitioned layout.
     partition_key: Option<&'a str>,
@@ -94,6 +103,7 @@ pub struct CandidateSearcher<'a> {
     /// By query number, the runs that need a wide search, and the neighbors after it.
     unsearched_runs: BTreeMap<u32, RoaringBitmap>,
     searched_lists: Mutex<NeighborLists>,
+    deleted_rows: OnceCell<Vec<ValidationQuery>>,
     /// Once a query node has refused a search, as one with too little memory does, searches run one at a time.
     is_overloaded: AtomicBool,
 }
@@ -103,7 +113,7 @@ impl<'a> CandidateSearcher<'a> {
         validator: &'a Validator,
         limits: &'a SearchLimits,
         artifacts: &'a Artifacts,
-        index: &'a LoadedIndex,
+        index: &'a Arc<LoadedIndex>,
         base: &'a LoadedVersion,
         set: &ValidationSet,
     ) -> Self {
@@ -112,13 +122,19 @@ impl<'a> CandidateSearcher<'a> {
             limits,
             artifacts,
             index,
+            base,
+            schema: list_schemas(base)
+                .fold(base.get_schema().clone(), |schema, other| schema.merge(other).unwrap_or(schema)),
             published_effort: base.get_effort(),
-            partition_key: find_partition_key(base).filter(|_| index.has_partitioned_layout()),
+            partition_key: list_schemas(base)
+                .find_map(Schema::get_partition_key)
+                .filter(|_| index.has_partitioned_layout()),
             partition_queries: Mutex::default(),
             attribute_names: list_filter_attributes(&index.view, base.get_schema()),
             exact_searches: Mutex::default(),
             unsearched_runs: set.list_unsearched_runs(&index.manifest),
             searched_lists: Mutex::default(),
+            deleted_rows: OnceCell::new(),
             is_overloaded: AtomicBool::new(false),
         }
     }
@@ -163,6 +179,96 @@ impl<'a> CandidateSearcher<'a> {
         Ok(Some(PartitionQuery { request, view, exact_distances }))
     }
 
+    /// Returns the [`RECALL_DEPTH`] nearest rows that match `filter`, from a scan of all codes.
+    async fn scan_all_codes(
+        &self,
+        query: &ExactQuery,
+        filter: Option<Filter>,
+    ) -> Result<Option<Vec<(RowId, f32)>>> {
+        let request = SearchRequest { filter, ..create_request(query, RECALL_DEPTH) };
+        let run_indexes = RoaringBitmap::from_iter(0..self.index.view.get_runs().len() as u32);
+        let create_search = |view| {
+            Search::with_verification(view, request.clone(), self.published_effort, run_indexes.clone())
+        };
+        Ok(self.run_search(WIDE_SEARCH_PERMIT_COUNT, create_search).await?.map(list_rows))
+    }
+
+    /// See [`Searcher::draw_deleted_rows`].
+    async fn create_deleted_row_queries(&self, count: usize) -> Result<Vec<ValidationQuery>> {
+        if count == 0 || self.index.view.is_always_exhaustive(self.index.view.get_row_count()) {
+            return Ok(Vec::new());
+        }
+        let (scanner, dimension) = (&self.validator.scanner, self.index.view.get_dimension());
+        let sources = list_deleted_clusters(self.artifacts, self.index).await?;
+        let rows =
+            scanner.draw_rows(self.artifacts, &sources, dimension, DELETED_ROW_PART_COUNT, count).await?;
+        let create_query = |vector: &[f32]| {
+            let neighbors = NeighborList::new(RECALL_DEPTH);
+            let mut exact = ExactQuery { vector: vector.to_vec(), excluded_id: None, neighbors };
+            async move {
+                self.validator.environment.count_event_if(true, "validation query of a deleted row");
+                let Some(rows) = self.scan_all_codes(&exact, None).await? else { return Ok(None) };
+                rows.iter().for_each(|(id, distance)| exact.neighbors.insert_row(id, *distance));
+                // No query of the set has this number, so the neighbors count as complete.
+                let (number, class, source_ids) = (u32::MAX, QueryClass::Row, Vec::new());
+                Result::<_>::Ok(Some(ValidationQuery { number, class, source_ids, exact }))
+            }
+        };
+        let queries = try_join_all((0..rows.len()).map(|index| create_query(rows.get_vector(index)))).await?;
+        Ok(queries.into_iter().flatten().collect())
+    }
+
+    /// Returns what clients would read if the index were published with `settings` and an empty log.
+    fn create_version(&self, SearchSettings { effort, boost }: SearchSettings) -> Arc<LoadedVersion> {
+        let mut version = self.base.truncate_log(0);
+        version.index = self.index.clone();
+        let head = Arc::make_mut(&mut version.head);
+        head.schema = Some(self.schema.clone());
+        head.index = Some(IndexPointer {
+            manifest_id: self.index.manifest_id.unwrap_or_default(),
+            validation_set_id: 0,
+            effort,
+            max_extra_effort: boost.max_extra_effort,
+            alignment_threshold: boost.alignment_threshold,
+            calibrated_row_count: 0,
+            placement: None,
+        });
+        version.into()
+    }
+
+    /// Repeats `attempt` after transient errors. Each attempt holds `permit_count` permits, or all after an overload.
+    async fn run_with_permits<T, F>(&self, permit_count: u32, attempt: impl Fn() -> F) -> Result<Option<T>>
+    where
+        F: Future<Output = Result<Option<T>>>,
+    {
+        retry_transient(&self.validator.environment, RETRY_DELAY, || async {
+            let is_overloaded = self.is_overloaded.load(Ordering::Relaxed);
+            let permits = self.limits.permits.acquire_many(if is_overloaded {
+                self.limits.permit_count
+            } else {
+                permit_count
+            });
+            let _permits = permits.await.expect("the semaphore is never closed");
+            match attempt().await {
+                Ok(output) => Ok(output),
+                Err(error) if error.code == ErrorCode::InvalidInput => Ok(None),
+                Err(error) => {
+                    self.is_overloaded.fetch_or(error.code == ErrorCode::Overloaded, Ordering::Relaxed);
+                    Err(error)
+                }
+            }
+        })
+        .await
+    }
+
+    async fn select_rows(&self, query: SelectQuery) -> Result<SelectReply> {
+        retry_transient(&self.validator.environment, RETRY_DELAY, || async {
+            let _permit = self.limits.permits.acquire().await.expect("the semaphore is never closed");
+            self.validator.segment_client.select(&self.index.global_runs, query.clone()).await
+        })
+        .await
+    }
+
     /// Returns `None` if a client's query would be refused as invalid.
     async fn run_search(
         &self,
@@ -185,29 +291,14 @@ impl<'a> CandidateSearcher<'a> {
         allows_batches: bool,
         create_search: impl Fn(Arc<IndexView>) -> Search,
     ) -> Result<Option<SearchOutput>> {
-        retry_transient(&self.validator.environment, RETRY_DELAY, || async {
-            let is_overloaded = self.is_overloaded.load(Ordering::Relaxed);
-            let permits = self.limits.permits.acquire_many(if is_overloaded {
-                self.limits.permit_count
-            } else {
-                permit_count
-            });
-            let _permits = permits.await.expect("the semaphore is never closed");
+        self.run_with_permits(permit_count, || async {
             self.validator.environment.count_event_if(true, "validation search");
             let reads = &ReadSet::new(self.artifacts.clone());
             let (mut search, log) = (create_search(self.index.view.clone()), LogView::default());
             let backend = Backend::new(&self.validator.segment_client, &self.index.run_set, &search, reads);
-            let result = match allows_batches {
+            match allows_batches {
                 true => search.run(&log, &backend).await.map(Some),
                 false => search.run_within_limit(&log, &backend).await,
-            };
-            match result {
-                Ok(output) => Ok(output),
-                Err(error) if error.code == ErrorCode::InvalidInput => Ok(None),
-                Err(error) => {
-                    self.is_overloaded.fetch_or(error.code == ErrorCode::Overloaded, Ordering::Relaxed);
-                    Err(error)
-                }
             }
         })
         .await
@@ -252,25 +343,62 @@ impl Searcher for CandidateSearcher<'_> {
         self.run_search(1, create_search).await
     }
 
-    async fn find_exact_distances(
+    async fn find_exact_rows(
         &self,
         query: &ExactQuery,
         query_number: u32,
         filter: Filter,
-    ) -> Result<Option<Vec<f32>>> {
+    ) -> Result<Option<Vec<(RowId, f32)>>> {
         let known_searches = self.exact_searches.lock().get(&query_number).cloned().unwrap_or_default();
-        if let Some((_, distances)) = known_searches.into_iter().find(|search| search.0 == filter) {
-            return Ok(distances);
+        if let Some((_, rows)) = known_searches.into_iter().find(|search| search.0 == filter) {
+            return Ok(rows);
         }
-        let request = SearchRequest { filter: Some(filter.clone()), ..create_request(query, RECALL_DEPTH) };
-        let run_indexes = RoaringBitmap::from_iter(0..self.index.view.get_runs().len() as u32);
-        let create_search = |view| {
-            Search::with_verification(view, request.clone(), self.published_effort, run_indexes.clone())
-        };
-        let output = self.run_search(WIDE_SEARCH_PERMIT_COUNT, create_search).await?;
-        let distances = output.as_ref().map(list_distances);
-        self.exact_searches.lock().entry(query_number).or_default().push((filter, distances.clone()));
-        Ok(distances)
+        let rows = self.scan_all_codes(query, Some(filter.clone())).await?;
+        self.exact_searches.lock().entry(query_number).or_default().push((filter, rows.clone()));
+        Ok(rows)
+    }
+
+    fn list_group_attribute_names(&self) -> Vec<&str> {
+        let mut names = self.attribute_names.clone();
+        names.retain(|name| self.schema.get_column_type("limit.per", name, false).is_ok());
+        names
+    }
+
+    async fn select_values(&self, name: &str, ids: Vec<RowId>) -> Result<BTreeMap<RowId, Option<Value>>> {
+        if ids.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let scalar_type = self.schema.get_column_type("limit.per", name, false)?;
+        let select = AttributeSelect { attributes: vec![name.to_owned()], output: AttributeOutput::AllRows };
+        let query =
+            SelectQuery { filter: Some(Filter::id_in(ids)), mode: SelectMode::Attributes(select.into()) };
+        let rows = self.select_rows(query).await?.attributes.rows.into_iter();
+        Ok(rows.filter_map(|row| Some((row.id?, row.keys.first()?.to_scalar(scalar_type)))).collect())
+    }
+
+    async fn search_groups(
+        &self,
+        query: &ExactQuery,
+        name: &str,
+        top_k: usize,
+        settings: SearchSettings,
+    ) -> Result<Option<SearchOutput>> {
+        let version = self.create_version(settings);
+        let request = SearchRequest { excluded_id: None, ..create_request(query, top_k) };
+        let limit = GroupLimit { attributes: vec![name.to_owned()], max_row_count: 1 };
+        let hits = self.run_with_permits(1, || {
+            self.validator.environment.count_event_if(true, "validation search with a group limit");
+            self.validator.query_service.search_groups(self.artifacts, &version, &request, &limit).boxed()
+        });
+        Ok(hits.await?.map(|hits| {
+            let last_distance = hits.last().map_or(0.0, |hit| hit.distance);
+            let tie_tolerance = compute_tie_tolerance(self.index.view.get_metric(), last_distance);
+            SearchOutput { hits, tie_tolerance, ..SearchOutput::default() }
+        }))
+    }
+
+    async fn draw_deleted_rows(&self, count: usize) -> Result<&[ValidationQuery]> {
+        Ok(self.deleted_rows.get_or_try_init(|| self.create_deleted_row_queries(count).boxed()).await?)
     }
 
     fn has_partitioned_layout(&self) -> bool {
@@ -312,11 +440,7 @@ impl Searcher for CandidateSearcher<'_> {
 
     async fn select_ids(&self, filter: Filter) -> Result<Vec<RowId>> {
         let query = SelectQuery { filter: Some(filter), mode: SelectMode::Positions };
-        let reply = retry_transient(&self.validator.environment, RETRY_DELAY, || async {
-            let _permit = self.limits.permits.acquire().await.expect("the semaphore is never closed");
-            self.validator.segment_client.select(&self.index.global_runs, query.clone()).await
-        });
-        Ok(reply.await?.matches.into_iter().map(|row| row.id).collect())
+        Ok(self.select_rows(query).await?.matches.into_iter().map(|row| row.id).collect())
     }
 }
 
@@ -341,13 +465,11 @@ fn list_filter_attributes<'a>(view: &'a IndexView, schema: &Schema) -> Vec<&'a s
     names
 }
 
-/// Returns the key of `base`, or else of a committed import, whose schema is adopted only by its publication.
-fn find_partition_key(base: &LoadedVersion) -> Option<&str> {
+/// Returns the schema of `base`, and those of its committed imports, which only their publications adopt.
+fn list_schemas(base: &LoadedVersion) -> impl Iterator<Item = &Schema> {
     let imports =
         list_committed_imports(&base.head).filter_map(|(job_id, _)| find_import(&base.head, job_id).ok());
-    let mut schemas =
-        std::iter::once(base.get_schema()).chain(imports.filter_map(|import| import.schema.as_ref()));
-    schemas.find_map(Schema::get_partition_key)
+    std::iter::once(base.get_schema()).chain(imports.filter_map(|import| import.schema.as_ref()))
 }
 
 fn create_request(query: &ExactQuery, top_k: usize) -> SearchRequest {

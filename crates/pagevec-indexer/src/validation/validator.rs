@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pagevec_error::Result;
 use pagevec_index::{Filter, RowId, SelectMatch, SelectMode, SelectQuery};
-use pagevec_serving::{Artifacts, LoadedIndex, SegmentClient};
+use pagevec_serving::{Artifacts, LoadedIndex, QueryService, SegmentClient};
 use pagevec_storage::Environment;
 use roaring::RoaringBitmap;
 
@@ -24,6 +24,7 @@ pub struct Validator {
     pub environment: Environment,
     pub scanner: RowScanner,
     pub segment_client: Arc<SegmentClient>,
+    pub query_service: Arc<QueryService>,
 }
 
 impl Validator {

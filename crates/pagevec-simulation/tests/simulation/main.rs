@@ -33,6 +33,7 @@ mod pending_work;
 mod purge_proofs;
 mod purges;
 mod queries;
+mod recall_check;
 mod recovered_replicas;
 mod relays;
 mod restores;

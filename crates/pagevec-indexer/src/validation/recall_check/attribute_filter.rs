@@ -13,8 +13,8 @@ pub(super) struct AttributeFilter {
     pub exact_distances: Vec<f32>,
 }
 
-/// Returns a filter for the query with `query_number` that selects or excludes the value of its nearest row. A search
-/// with `limit.per` excludes values likewise. Returns `None` if no row is known to match either filter.
+/// Returns a filter for the query with `query_number` that selects or excludes the value of its nearest row.
+/// Returns `None` if no row is known to match either filter.
 pub(super) async fn choose_attribute_filter(
     searcher: &impl Searcher,
     query: &ExactQuery,
@@ -40,10 +40,9 @@ pub(super) async fn choose_attribute_filter(
         let matching_rows = query.neighbors.get_rows().iter().filter(|(id, _)| matching_ids.contains(id));
         let mut exact_distances = Vec::from_iter(matching_rows.map(|&(_, distance)| distance));
         if exact_distances.len() < RECALL_DEPTH
-            && let Some(distances) =
-                searcher.find_exact_distances(query, query_number, filter.clone()).await?
+            && let Some(rows) = searcher.find_exact_rows(query, query_number, filter.clone()).await?
         {
-            exact_distances = distances;
+            exact_distances = rows.iter().map(|&(_, distance)| distance).collect();
         }
         if !exact_distances.is_empty() {
             return Ok(Some(AttributeFilter { filter, exact_distances }));

@@ -530,3 +530,99 @@ async fn a_slow_check_refuses_an_index_whose_first_queries_pass() {
     let check = RecallCheck { searcher, queries: &queries, row_count: 50_000, deadline: None };
     assert_eq!(check.confirm_recall(DEFAULT_EFFORT).await, Ok(None));
 }
+
+/// Answers the queries of the validation set exactly, with matters of 300 rows. Below these efforts, a search with a group
+/// limit returns the second row of the second matter, and one for a deleted row misses half of the neighbors.
+struct ExclusionSearcher {
+    exact_searcher: ShallowSearcher,
+    deleted_rows: Vec<ValidationQuery>,
+    min_group_effort: u8,
+    min_deleted_row_effort: u8,
+}
+
+impl ExclusionSearcher {
+    const DELETED_VECTOR: [f32; 1] = [-1.0];
+
+    fn new(min_group_effort: u8, min_deleted_row_effort: u8) -> Self {
+        let mut deleted_rows = create_queries(0);
+        deleted_rows.iter_mut().for_each(|query| query.exact.vector = Self::DELETED_VECTOR.into());
+        let exact_searcher = ShallowSearcher { visible_count: 990, matter_row_count: 300 };
+        Self { exact_searcher, deleted_rows, min_group_effort, min_deleted_row_effort }
+    }
+}
+
+impl Searcher for ExclusionSearcher {
+    fn list_attribute_names(&self) -> Vec<&str> {
+        self.exact_searcher.list_attribute_names()
+    }
+
+    fn list_group_attribute_names(&self) -> Vec<&str> {
+        self.list_attribute_names()
+    }
+
+    async fn read_nearest_attributes(&self, query: &ExactQuery) -> Result<Attributes> {
+        self.exact_searcher.read_nearest_attributes(query).await
+    }
+
+    async fn select_ids(&self, filter: Filter) -> Result<Vec<RowId>> {
+        self.exact_searcher.select_ids(filter).await
+    }
+
+    async fn select_values(&self, name: &str, ids: Vec<RowId>) -> Result<BTreeMap<RowId, Option<Value>>> {
+        let get_value = |id: u64| (id.into(), self.exact_searcher.create_attributes(id).get(name).cloned());
+        Ok((0..1000).map(get_value).filter(|(id, _)| ids.contains(id)).collect())
+    }
+
+    async fn complete_ground_truth(&self, query: &ValidationQuery) -> Result<Option<ExactQuery>> {
+        self.exact_searcher.complete_ground_truth(query).await
+    }
+
+    async fn search(
+        &self,
+        query: &ExactQuery,
+        filter: Option<Filter>,
+        settings: SearchSettings,
+    ) -> Result<Option<SearchOutput>> {
+        let mut output = self.exact_searcher.search(query, filter, settings).await?;
+        if query.vector == Self::DELETED_VECTOR && settings.effort < self.min_deleted_row_effort {
+            output.iter_mut().for_each(|output| output.hits.truncate(RECALL_DEPTH / 2));
+        }
+        Ok(output)
+    }
+
+    async fn search_groups(
+        &self,
+        _: &ExactQuery,
+        _: &str,
+        top_k: usize,
+        settings: SearchSettings,
+    ) -> Result<Option<SearchOutput>> {
+        assert_eq!(top_k, 2, "the known neighbors have one matter, and the scan behind them adds one");
+        let ids = [0, 300 + u64::from(settings.effort < self.min_group_effort)];
+        let hits = ids.map(|id| Hit { id: id.into(), distance: id as f32, vector: None, attributes: None });
+        Ok(Some(SearchOutput { hits: hits.into(), ..SearchOutput::default() }))
+    }
+
+    async fn draw_deleted_rows(&self, count: usize) -> Result<&[ValidationQuery]> {
+        Ok(&self.deleted_rows[..count])
+    }
+}
+
+#[test]
+fn misses_behind_a_full_group_or_deleted_rows_raise_the_effort_or_an_alarm() {
+    let mut queries = create_queries(0);
+    queries.iter_mut().step_by(9).for_each(|query| query.class = QueryClass::Exclusion);
+    let alarm = Some(RecallAlarm::LowExclusionRecall);
+    for (min_group_effort, min_deleted_row_effort, expected) in [
+        (0, 0, (DEFAULT_EFFORT, Some(1.0), None)),
+        (14, 0, (14, Some(1.0), None)),
+        (0, 14, (14, Some(1.0), None)),
+        (MAX_EFFORT, 0, (DEFAULT_EFFORT, Some(0.0), alarm)),
+        (0, MAX_EFFORT, (DEFAULT_EFFORT, Some(0.5), alarm)),
+    ] {
+        let searcher = &ExclusionSearcher::new(min_group_effort, min_deleted_row_effort);
+        let check = RecallCheck { searcher, queries: &queries, row_count: 1000, deadline: None };
+        let report = block_on(check.choose_settings(DEFAULT_SETTINGS, AllClasses)).unwrap();
+        assert_eq!((report.settings.effort, report.exclusion_query_recall, report.alarm), expected);
+    }
+}

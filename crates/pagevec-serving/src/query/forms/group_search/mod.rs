@@ -24,8 +24,10 @@ use super::groups::Group;
 use super::search::{apply_patches, conform_search, run_search};
 use super::{Page, ReadOutput};
 use crate::query::shared_round::RoundTicket;
-use crate::query::version_reader::VersionReader;
-use crate::request::GroupLimit;
+use crate::query::version_reader::{BatchState, VersionReader};
+use crate::query::{QueryService, ReadQuota};
+use crate::request::{GroupLimit, ReadRequest, ReadResult};
+use crate::{Artifacts, LoadedVersion, MemoryClass};
 
 const MAX_CONCURRENT_GROUP_COUNT: usize = 128;
 
@@ -85,6 +87,31 @@ fn extend_answer(answer: &mut Vec<GroupedHit>, mut step_hits: Vec<GroupedHit>, p
         answer.append(&mut step_hits);
         page.retain_admitted_rows(answer, |(group, _)| group);
         answer.truncate(row_count);
+    }
+}
+
+impl QueryService {
+    /// Finds the nearest rows that `limit` admits in exactly `version`, which need not be published. Returns `None` if
+    /// the memory pool refuses what the search needs.
+    pub async fn search_groups(
+        &self,
+        artifacts: &Artifacts,
+        version: &Arc<LoadedVersion>,
+        request: &SearchRequest,
+        limit: &GroupLimit,
+    ) -> Result<Option<Vec<Hit>>> {
+        let requests =
+            [ReadRequest::Search { request: request.clone(), offset: 0, group_limit: Some(limit.clone()) }];
+        let quota = ReadQuota::new(self.memory_pool.create_reservation(MemoryClass::Result));
+        let state = &BatchState::new(artifacts.clone(), &requests, &quota);
+        let namespace = &self.namespaces.open(&artifacts.namespace)?;
+        let reader = VersionReader { service: self, namespace, version, state };
+        match reader.execute_batch(&requests, &[]).await.map(|mut outcome| outcome.results.pop()) {
+            Ok(Some(ReadResult::Hits(hits))) => Ok(Some(hits)),
+            Ok(_) => unreachable!("the result of a search has hits"),
+            Err(_) if quota.is_exceeded() => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 }
 
