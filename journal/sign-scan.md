@@ -87,4 +87,4 @@ A compared row cost 1.7 to 2.5 ns. For 4 billion rows that is 7 to 10 CPU second
 20 to 30 ms of 40 nodes with 8 cores each (calculated). Admission by cost would then refuse those queries, which is worse than their recall today. It was not run.
 
 The stricter trigger was the cheaper way that I tried. It fails, because names and short queries have about the same alignments: it keeps more of the scans of short queries than
-of names. So the limit stays. With this model, the full scan also misses 0.95 without extra effort.
+of names. So the limit stays. With this model, the full scan also missed 0.95, until [it was widened](bugs/real-names-miss-their-recall.md).

@@ -19,4 +19,7 @@ A build with that multiple ran on four query nodes of a busy machine, with the `
 On 200,000 generated embeddings of 768 dimensions, a query read 75 MB instead of 4, and 113 MB instead of 8 with a filter that matches 5%.
 The bound rules out hardly any row of a topic, so valid queries fail in a large namespace. It was dropped.
 
+No tighter bound on these codes can hold. All vectors in one quantization cell have the same code, so an exact search must read every row whose cell reaches within the distance of the answer.
+The extent of a cell along a query is the sum over the coordinates, which is again about the square root of the dimension in standard errors.
+
 **Test.** The expected failure `an_exhaustive_search_is_exact_for_a_query_along_the_error_of_a_code`.

@@ -69,6 +69,13 @@ pub(super) struct RowCells {
     pub excess_score: f32,
 }
 
+impl RowCells {
+    /// Returns false for a block that was scanned whatever its score, as by a sign scan.
+    pub fn is_scored(&self) -> bool {
+        self.block.inverse_spread != 0.0
+    }
+}
+
 /// Returns the distance by which groups, segments and runs are ranked.
 #[inline(always)]
 pub(super) fn compute_routing_distance(cell: CellDistance) -> f32 {

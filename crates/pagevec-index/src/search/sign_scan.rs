@@ -6,9 +6,11 @@
 use pagevec_vector::{CentroidTable, ScanLimit};
 
 use super::boost::compute_alignment;
-use super::math::{keep_smallest, list_smallest};
+use super::look_ahead::FILTER_READ_EFFORT;
+use super::math::{get_sort_key, keep_smallest, list_smallest};
 use super::model::{CellShape, RowCells, compute_routing_distance};
 use super::pool::{Pool, RowEstimate};
+use super::protocol::StepReply;
 use super::segment_scan::SegmentScan;
 use super::{IndexView, ScanQuery, SegmentKey};
 use crate::ResolvedFilter;
@@ -111,4 +113,20 @@ pub(super) fn select_blocks_by_signs(scan: &mut SegmentScan, blocks: &[u32]) -> 
     let block_limit = (parameters.max_sign_block_fraction * codes.get_block_count() as f32) as usize;
     keep_smallest(&mut matches, block_limit.max(MIN_BLOCK_LIMIT), |found| (found.distance, found.block));
     matches.iter().map(|found| found.block).collect()
+}
+
+/// Gives all `steps` the read effort of a filter if a sign scan has found one of the nearest rows of the first. The neighbors
+/// are then as scattered as the matches of a filter, and a read plan would miss all that it is allowed to.
+pub(super) fn widen_reads_for_scattered_rows(query: &ScanQuery, steps: &mut [StepReply]) {
+    if steps[0].statistics.is_none_or(|statistics| statistics.needs_sign_scan != Some(true)) {
+        return;
+    }
+    let mut estimates = Vec::from_iter(steps[0].candidates.iter().map(|row| &row.estimate));
+    let get_key = |row: &&RowEstimate| (get_sort_key(row.rank_distance), row.cells.is_scored());
+    keep_smallest(&mut estimates, query.steps[0].width, get_key);
+    if estimates.iter().any(|row| !row.cells.is_scored()) {
+        for StepReply { boundary, .. } in steps {
+            boundary.extra_effort = boundary.extra_effort.max(FILTER_READ_EFFORT);
+        }
+    }
 }

@@ -17,7 +17,7 @@ use super::protocol::{StepMode, StepReply, Work};
 use super::remainder::{StepCoverage, StepResult};
 use super::router::{EntryResult, Router, Visit};
 use super::row_selection::SegmentMatches;
-use super::sign_scan::list_sign_scan_segments;
+use super::sign_scan::{list_sign_scan_segments, widen_reads_for_scattered_rows};
 use super::{IndexView, ScanQuery, SearchBackend, SearchOutput, SegmentKey};
 use crate::{FormatError, RowId};
 
@@ -50,6 +50,7 @@ impl Traversal {
             traversal.merge_replies(replies);
         } else {
             traversal.run_stages(context, query.clone()).await?;
+            widen_reads_for_scattered_rows(query, &mut traversal.steps);
         }
         Ok(traversal)
     }

@@ -339,3 +339,51 @@ fn without_a_spectrum_the_sign_scan_does_not_depend_on_the_selectivity() {
         }
     }
 }
+
+/// Returns rows of 128 dimensions in wide topics, and names with 10 mentions each. The standard deviation of the rows falls
+/// with the square root of the axis, and that of the names with the power `name_exponent`.
+fn generate_wide_topics(name_exponent: f32) -> (Model, Vec<f32>) {
+    let draw_vector = |random: &mut StdRng, exponent: f32| {
+        let values =
+            (6..).zip(draw_gaussians(random, 128)).map(|(rank, value)| value / (rank as f32).powf(exponent));
+        mix_vectors(&[(1.0, &Vec::from_iter(values))])
+    };
+    let mut random = StdRng::seed_from_u64(33);
+    let topics = Vec::from_iter((0..TOPIC_COUNT).map(|_| draw_vector(&mut random, 0.5)));
+    let names = Vec::from_iter((0..NAME_COUNT).map(|_| draw_vector(&mut random, name_exponent)));
+    let draw_row = |_| {
+        let noise = draw_vector(&mut random, 0.5);
+        mix_vectors(&[(1.0, &topics[random.random_range(0..TOPIC_COUNT)]), (1.5, &noise)])
+    };
+    let mut rows = Vec::from_iter((0..INDEXED_ROW_COUNT).map(draw_row));
+    for (row, name) in rows.iter_mut().step_by(MENTION_INTERVAL).zip(names.iter().cycle()) {
+        *row = mix_vectors(&[(1.0, row), (0.7, name)]);
+    }
+    (create_model_with_large_segments(&rows), names.concat())
+}
+
+/// In 128 dimensions, chance gives these names an alignment that would show a topic in more dimensions.
+#[test]
+fn names_with_the_alignment_of_chance_get_a_sign_scan() {
+    let (model, queries) = generate_wide_topics(0.25);
+    let (recall, _) = model.measure_queries(&queries, &Default::default());
+    assert!(recall >= 0.97, "name queries have a recall of {recall}");
+}
+
+#[test]
+fn neighbors_that_a_sign_scan_finds_are_read_like_the_matches_of_a_filter() {
+    let (model, queries) = generate_wide_topics(0.4);
+    let count_reads = |template: SearchRequest| {
+        let requests =
+            queries.chunks(128).map(|query| SearchRequest { vector: query.to_vec(), ..template.clone() });
+        let outputs = requests.map(|request| model.index.search(request, DEFAULT_EFFORT).unwrap());
+        outputs.filter(|output| output.sign_scan_row_count > 0).map(|output| output.read_count).sum::<u32>()
+    };
+    let [read_count, filtered_read_count] =
+        [Default::default(), create_filtered_request(1_000)].map(count_reads);
+    println!("{read_count} {filtered_read_count}");
+    assert!(
+        read_count > 0 && 100 * read_count >= 97 * filtered_read_count,
+        "{read_count} reads without a filter, and {filtered_read_count} with one that matches all rows"
+    );
+}
