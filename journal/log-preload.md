@@ -24,12 +24,17 @@ A preloaded log is found by the extents of its objects, so one that is never com
 Six query nodes with two threads on one loaded machine, 1.5 million rows of 24 dimensions in 697 runs, the `brief` store, 60 searches/s with Zipf topics, and no indexer.
 The delete removes a million rows of other topics.
 
+Three alternating runs of each build:
+
 | Ids | Build | Median before, ms | Worst median of 0.5 s, ms | Slowest search, ms | The write, s |
 |---|---|---|---|---|---|
-| Long strings | Before | 82, 87 | 1,065, 1,713 | 1,364, 1,957 | 1.8, 2.9 |
-| | Preload | 89 | 100 | 145 | 3.4 |
-| Integers | Before | 82 | 895 | 1,133 | 1.1 |
-| | Preload | 87 | 91 | 115 | 1.6 |
+| Long strings | Before | 84 to 87 | 1,280 to 1,713 | 1,602 to 1,978 | 2.6 to 3.4 |
+| | Preload | 85 to 89 | 97 to 100 | 144 to 147 | 2.6 to 3.4 |
+| Integers | Before | 82 to 87 | 895 to 1,198 | 1,133 to 1,433 | 1.1 to 1.7 |
+| | Preload | 83 to 87 | 91 to 107 | 115 to 225 | 1.6 to 3.4 |
+
+With an indexer, the worst median until the end of the flush was 120 ms with long ids and 99 ms with integers (single runs).
+After a patch of 50,000 long ids, that of searches which filter by the patched attribute fell from 408 to 165 ms (single runs).
 
 ## What went wrong
 
@@ -38,5 +43,6 @@ The store fallback started after 40 ms plus the expected transfer, which was bef
 ## What remains
 
 - A level of the log's tables that grows by small writes is merged and hashed on an I/O thread. That is about 0.1 s (estimated) if a quarter of a million ids follow an unflushed million.
+- The first filter on a patched attribute probably waits for the id pages of its segments, which no preload reads.
 - A standby fleet gets no preload.
 - The transfer has not run on separate machines.

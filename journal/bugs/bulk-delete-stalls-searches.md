@@ -9,6 +9,6 @@ With long ids, the first search then built another table on an I/O thread, under
 
 **Fix.** The nodes load the proposed log and build that table before the swap, from chunks that they relay to each other. See [log-preload.md](../log-preload.md).
 
-**Cost.** Such a write takes about 0.5 s longer, during which the namespace commits nothing else. Nodes without queries load large writes too. A new call between nodes.
+**Cost.** Such a write takes 0.5 to 1.7 s longer with integer ids on a loaded machine, during which the namespace commits nothing else. Nodes without queries load large writes too. A new call between nodes.
 
 **Test.** `test_delete_of_a_million_ids_does_not_stall_searches`, and `bulk_deletes.rs` of the simulation.

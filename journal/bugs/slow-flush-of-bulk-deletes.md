@@ -12,7 +12,10 @@
 
 **Fix.** Only whole ids are searched in pages, and only rows with a matching hash are digested. A select of over 1,024 ids is divided by the shards in which the key index has found them. The indexer uses a hash table.
 
-Together they cut the CPU time of the query nodes from 71 to 7 s with long ids, and the flush to 14 s, of which the recall check takes 8.
+Together they cut the CPU time of the query nodes from 71 to 7 s with long ids, and the flush to 14 and 21 s.
+With integer ids the indexer takes 4 to 5 s of CPU time instead of 8, but the flush still takes 14 to 17 s, against 17 and 32. The machine's load varied, and the gains were not measured separately.
+
+**Open.** The recall check takes 8 to 9 s of such a flush, which here deleted two thirds of the rows. The division should matter most on many nodes, where it has not been measured.
 
 **Cost.** Up to 12 more bytes per id on the indexer, and more but smaller calls. Runs that the key index has not loaded still get all ids.
 
