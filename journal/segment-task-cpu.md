@@ -32,7 +32,7 @@ Owner CPU time relative to the build before all changes: the median and the rang
 On the real rows, all changes give 0.88 for plain queries, 0.84 for questions and 0.81 for the filter. Recall is equal to four digits in all cells, and unfiltered searches scan the same codes.
 
 1. **Plane-major tiles.** A tile was word-major, so one row of 52 bytes lay in 13 cache lines. In memory it is now plane-major, and a row takes 4 or 5. The stored bytes and the memory are unchanged:
-   decoding and encoding transpose each plane, and the kernels transpose 16 rows in registers. That costs AVX-512 8 more instructions per 28. The AVX2 and NEON kernels were tested but not timed.
+   decoding and encoding transpose each plane, and the kernels transpose 16 rows in registers. That costs AVX-512 8 more instructions per 28. The transposition is under 1.5% of the time to load a segment.
    The selected rows of sparse tiles are gathered into a tile of their own, since the portable sum took 50 ns per row.
 2. **Terms of 16 blocks at a time,** once per block instead of once per tile, with the same operations in each lane. The bounds of a tile stay in registers.
    The traversal adds the blocks of a group without a branch per block, finds the group only of blocks with a near row, and looks up listed matches in a window of fixed length. A dictionary search prefetches two steps ahead.
@@ -40,7 +40,16 @@ On the real rows, all changes give 0.88 for plain queries, 0.84 for questions an
    the host backs the guest with small pages; the machine has no counters to confirm it. Short loops now request a line of each page first, for tiles, centroids and refinements.
 4. **Setup.** The lookup tables are built with multiplications, for which the compiler had substituted about 50 instructions per table. AVX-512 packs the mask of near rows directly.
 5. **The variance of the cosines** refined a whole block in every task with a candidate, which was two thirds of the refined rows under the filter on *small*. A follower without a filter or an excluded row now skips it, and
-   followers and complete scans of few matches measure every fourth row. This alone changes answers: filtered searches scan up to 1% other codes.
+   followers and complete scans of few matches measure every fourth row. This alone changes answers: six further filters keep their recall to four digits, and scan up to 2.5% more codes.
+
+`kernel_study`, in ns per row of 100 bytes, two runs each. Plain loads of the same bytes take 6.5 to 6.7. The NEON kernel was tested under emulation, but not timed.
+
+| Scan | Before | After |
+|---|---|---|
+| AVX-512, from cache | 2.1, 2.2 | 2.0, 2.0 |
+| AVX-512, from memory | 7.0, 6.3 | 6.3, 6.0 |
+| AVX2, from cache | 4.5, 4.6 | 4.4, 4.5 |
+| AVX2, from memory | 7.3, 7.4 | 6.2, 6.2 |
 
 ## Rejected: bounds from the first band
 

@@ -11,6 +11,9 @@ use super::ties::CopyNoise;
 use crate::format::QuantizedRows;
 use crate::{BasisId, FormatError, Segment, SegmentData};
 
+/// Every fourth row of a tile.
+const SAMPLED_ROW_MASK: u64 = 0x1111_1111_1111_1111;
+
 /// What the scans of one query keep from segment to segment. New buffers would be cache misses.
 #[derive(Default)]
 pub(super) struct ScanCache {
@@ -141,7 +144,8 @@ impl<'a> SegmentScan<'a> {
 
     /// Returns the variance of the cosine between the direction of the query and a residual in the block of the row at
     /// `position`. It includes the excluded rows, since a filter can leave only those on one side of a block.
-    pub fn measure_cosine_variance(&mut self, position: u32) -> f32 {
+    /// If `is_sampled`, it measures every fourth row.
+    pub fn measure_cosine_variance(&mut self, position: u32, is_sampled: bool) -> f32 {
         let codes = &self.segment.codes;
         let block = codes.find_block(position - self.segment.get_first_position());
         let mut shape = CellShape::default();
@@ -153,7 +157,8 @@ impl<'a> SegmentScan<'a> {
             record_shape,
         );
         let limit = ScanLimit { squared_distance: f32::INFINITY, error_multiple: 0.0 };
-        self.scanner.scan_blocks(codes, &[block as u32], limit, |_, _| u64::MAX, self.estimates);
+        let mask = if is_sampled { SAMPLED_ROW_MASK } else { u64::MAX };
+        self.scanner.scan_blocks(codes, &[block as u32], limit, |_, _| mask, self.estimates);
         let row_count = self.estimates.len().max(1) as f32;
         let cosines = self.estimates.drain(..).map(|row| shape.compute_margin(row.squared_distance));
         // `min` also replaces the NaN of an overflow.

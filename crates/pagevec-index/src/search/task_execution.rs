@@ -35,8 +35,13 @@ pub fn execute_scan(
                 if let Some(StepReply { index: 0, candidates, statistics: Some(statistics), .. }) =
                     replies.first_mut()
                     && let Some(nearest) = candidates.first()
+                    // Only a search that filters or excludes rows needs the variance.
+                    && (query.get_bound().is_none() || query.filter.is_some() || statistics.excluded_row_count > 0)
                 {
-                    statistics.cosine_variance_sum = scan.measure_cosine_variance(nearest.key.1);
+                    // A follower or a segment with few matches is one of several that measure it.
+                    let is_sampled =
+                        query.get_bound().is_some() || statistics.segment_matches.are_all_scanned;
+                    statistics.cosine_variance_sum = scan.measure_cosine_variance(nearest.key.1, is_sampled);
                     statistics.cosine_variance_count = 1;
                 }
                 replies
