@@ -1,4 +1,4 @@
-# Overload tests fail on some seeds (open)
+# Overload tests fail on some seeds (the throughput is open)
 
 **Found by** a model developer, with other values of `FLEET_SEED`.
 
@@ -9,7 +9,7 @@ Such refusals recurred in another build, in `refusals_end_within_five_seconds_af
 The last searches of an overload stayed in an incomplete interval, which the first search after 5 s completed. On five seeds most of that interval was slow. On a node that still has a limit,
 that lowers it to the minimum, as a unit test shows. A fast search now discards an interval that began over 3 s earlier.
 
-**Latency.** After a slow store, the p99 of 8 s can exceed 1.5 times that before it, such as 169 ms against 109. One of eight seeds failed before the second fix for saturated links, and two after it,
+**Latency (fixed).** After a slow store, the p99 of 8 s could exceed 1.5 times that before it, such as 169 ms against 109. One of eight seeds failed before the second fix for saturated links, and two after it,
 including the default seed. No query is refused.
 
 The cause is that a search starts on the loaded index while the head is confirmed. If that head has another index, the search is repeated, with a second, sequential read round and twice the CPU time.
@@ -18,13 +18,15 @@ so the p99 depends on the number of publications in them, and the jobs that a sl
 `overloaded_cpus_keep_throughput_and_latency`, `overloaded_links_to_the_store_keep_throughput_and_latency` and `stalls_fail_few_queries_and_move_no_segment` assert the same ratio during publications.
 
 One attempt restarted the search as soon as the node had loaded another index, without waiting for the query's own confirmation. The ratio then failed in 3 of the 48 runs of these four tests on seeds 0 to 11,
-against 1 without it, so it was dropped. Two options are untried. Searching the prepared index too doubles the work until its publication. Answering from the older index changes the version that a query sees.
+against 1 without it, so it was dropped.
 
 `store_that_is_slow_at_any_load_causes_no_refusal` asserts the ratio on the default seed, where it once held by chance: in one build, 2 of the 48 periods of 16 seeds violated it. With the head history, whose PUT
-draws one more latency per publication, the default seed had up to 171 ms against a limit of 160. For one release the test pooled eight seeds, which is weaker. It is strict again, and passes by chance, while
-`latency_is_normal_after_a_slow_store_on_every_seed` is expected to fail. Both first require no failure and 300 ms, and the pooled ratio is a test of its own. Requesting a flush each second does not reproduce the failure on any of 32 seeds.
+draws one more latency per publication, the default seed had up to 171 ms against a limit of 160. For one release the test pooled eight seeds, which is weaker. It then passed by chance, while
+`latency_is_normal_after_a_slow_store_on_every_seed` was expected to fail. Both first require no failure and 300 ms, and the pooled ratio is a test of its own. Requesting a flush each second does not reproduce the failure on any of 32 seeds.
 
 A trace by stage shows bursts of up to ten slow queries, which also queue for the CPU for up to 40 ms. The indexer's `Refresh` makes a node read the head again, so the node starts searches on the old index for one more store latency.
-Sending the head with it, together with the early restart, should about halve their number. That was not tried. Answering from the older index would break the promise that a version is no older than the head when the query began.
+
+**Fix.** The committer [announces the swap](../publication-announcements.md), so that searches start on the new index and wait for its commit. A publication takes 30 ms longer.
+The tests are `latency_is_normal_after_a_slow_store_on_every_seed`, `publications_repeat_few_of_the_searches_that_overlap_them` and those of `announced_swaps.rs`.
 
 **The slowest query after a loss** has [another cause](ended-load-blocks-io-threads.md).

@@ -299,6 +299,7 @@ fn register_warming_handlers(
     version_cache: &Arc<VersionCache>,
     segment_cache: Arc<SegmentCache>,
 ) {
+    version_cache.register_announcement_handlers();
     cluster.register_method(version_cache, async |version_cache, request: Refresh| {
         version_cache.refresh_namespace(&request.namespace).await
     });

@@ -176,11 +176,15 @@ impl Fleet {
 
     /// Returns the number of segment tasks with a filter since the last call.
     pub fn take_filtered_task_count(&self) -> u64 {
-        let machines = self.machines.lock();
-        machines
-            .values()
-            .filter_map(|machine| machine.environment.take_event_counts().remove(FILTERED_TASK_EVENT))
-            .sum()
+        self.take_event_counts([FILTERED_TASK_EVENT])[0]
+    }
+
+    /// Returns the number of each of `events` on all nodes since the last call.
+    pub fn take_event_counts<const COUNT: usize>(&self, events: [&str; COUNT]) -> [u64; COUNT] {
+        let counts = Vec::from_iter(
+            self.machines.lock().values().map(|machine| machine.environment.take_event_counts()),
+        );
+        events.map(|event| counts.iter().filter_map(|counts| counts.get(event)).sum())
     }
 
     pub fn set_process_state(&self, index: usize, state: ProcessState) {

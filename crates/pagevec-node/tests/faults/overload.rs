@@ -263,7 +263,6 @@ async fn slow_down_store_with_seed(seed: u64) -> Vec<[Outcomes; 3]> {
     slow_down_store(&Fleet::start_with_seed(4, Traffic::Uniform, seed).await).await
 }
 
-/// Asserts the ratio of the p99s last, so that its expected failure hides no refusal and no higher latency.
 fn assert_service_around_slow_store(periods: &[[Outcomes; 3]]) {
     for period @ [_, _, after] in periods {
         period.iter().for_each(|outcomes| assert_eq!(outcomes.count_failures(), 0, "{outcomes}"));
@@ -286,7 +285,6 @@ async fn store_that_is_slow_at_any_load_causes_no_refusal() {
     check_service_around_slow_store(&Fleet::start(4, Traffic::Uniform).await).await;
 }
 
-/// Bounds the regression of [`latency_is_normal_after_a_slow_store_on_every_seed`].
 #[test]
 fn latency_is_normal_after_a_slow_store_on_the_pooled_queries_of_eight_seeds() {
     let periods_by_seed = run_seeds(0..8, slow_down_store_with_seed);
@@ -304,9 +302,8 @@ fn latency_is_normal_after_a_slow_store_on_the_pooled_queries_of_eight_seeds() {
     }
 }
 
-/// A known issue on about a tenth of the seeds: a search that overlaps a publication is repeated.
+/// The jobs that a slow store has delayed publish their indexes in quick succession.
 #[test]
-#[should_panic(expected = "the p99 exceeds 1.5 times that before the fault")]
 fn latency_is_normal_after_a_slow_store_on_every_seed() {
     const THREAD_COUNT: u64 = 16;
     for batch_index in 0..6 {
@@ -314,6 +311,20 @@ fn latency_is_normal_after_a_slow_store_on_every_seed() {
         let periods = run_seeds(seeds, slow_down_store_with_seed).into_iter().flatten();
         assert_service_around_slow_store(&Vec::from_iter(periods));
     }
+}
+
+/// At this rate, about six searches are waiting for their confirmation at any time.
+#[tokio::test(start_paused = true)]
+async fn publications_repeat_few_of_the_searches_that_overlap_them() {
+    const EVENTS: [&str; 2] = ["announced swap", "search that began on another index"];
+    let fleet = Fleet::start(4, Traffic::Uniform).await;
+    fleet.send_queries(120, 2).await.await;
+    fleet.take_event_counts(EVENTS);
+    let outcomes = fleet.send_queries(120, 120).await.await;
+    let [publication_count, repetition_count] = fleet.take_event_counts(EVENTS);
+    println!("{publication_count} publications, {repetition_count} repetitions: {outcomes}");
+    assert!(publication_count >= 5, "{publication_count} publications");
+    assert!(repetition_count < 2 * publication_count, "{repetition_count} searches were repeated");
 }
 
 #[tokio::test(start_paused = true)]

@@ -119,7 +119,11 @@ impl HeadReader {
         };
         head.set_promotion_number(promotion_number);
         let proposal = base.propose_successor(&self.store, head, receipts);
+        let announcement = self.announce_swap(namespace, &base.head, &proposal.0).await;
         let result = self.commit_proposal(namespace, base, &proposal).await;
+        if let Some(announcement) = announcement.filter(|_| matches!(result, Ok(Some(_)))) {
+            announcement.report_commit();
+        }
         // A node that was paused through a purge has just stored its rows again. The proof shows that neither the
         // head nor a pin references a log object of that version, and no listing is due that would find it.
         let newest_head = namespace.get_newest_head();

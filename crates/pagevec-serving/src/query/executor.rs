@@ -1,7 +1,8 @@
 //! The one path of all client reads: admission, latency reporting, restarts and the choice of the version.
 //!
 //! Reads of records start on the version that the node already holds, while the head is being confirmed. If the
-//! confirmed version has other content, they are repeated on it once, and reuse their work.
+//! confirmed version has other content, they are repeated on it once, and reuse their work. While another index is
+//! being published, they start on its announced version, and wait for the outcome of that swap.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -24,7 +25,7 @@ use crate::namespace::Namespace;
 use crate::request::{BatchOutcome, QueryStatistics, ReadRequest};
 use crate::scope::Scope;
 use crate::state::check_readable_namespace;
-use crate::versions::LoadedVersion;
+use crate::versions::{AnnouncedVersion, LoadedVersion};
 use crate::warm_list::record_query;
 
 /// Selects the version that a query reads.
@@ -129,14 +130,17 @@ impl Execution<'_> {
         }
     }
 
-    /// Returns the version to start on. Without a read round, too little would overlap the confirmation.
-    fn find_speculative_version(&self) -> Option<Arc<LoadedVersion>> {
+    /// Returns the version to start on, and its announcement if it is not committed yet. Without a read round, too little
+    /// would overlap the confirmation.
+    fn find_speculative_version(&self) -> (Option<Arc<LoadedVersion>>, Option<AnnouncedVersion>) {
         let needs_records = self.batch.requests.iter().any(ReadRequest::needs_records);
-        let is_snapshot = matches!(self.batch.version, ReadVersion::Snapshot(_));
-        self.service
-            .version_cache
-            .get_loaded_version(&self.namespace)
-            .filter(|_| needs_records && !is_snapshot)
+        if !needs_records || matches!(self.batch.version, ReadVersion::Snapshot(_)) {
+            return (None, None);
+        }
+        match self.service.version_cache.find_announced_version(&self.namespace) {
+            Some(announced) => (Some(announced.version.clone()), Some(announced)),
+            None => (self.service.version_cache.get_loaded_version(&self.namespace), None),
+        }
     }
 
     /// Returns a version that needs no confirmation. A missing namespace is always confirmed.
@@ -165,13 +169,13 @@ impl Execution<'_> {
                 result => return result,
             }
         }
-        let mut known = self.find_speculative_version();
+        let (mut known, mut announced) = self.find_speculative_version();
         loop {
             let mut state = self.create_state();
             let known_head = known.as_ref().map(|known| known.head.clone());
             let result = match batch.version {
                 ReadVersion::Current | ReadVersion::Recent { .. } => {
-                    let read = pin!(self.read_current_version(known.take(), &state));
+                    let read = pin!(self.read_current_version(known.take(), announced.take(), &state));
                     drive_abandoned_rounds(read, |context| state.poll_abandoned_rounds(context)).await
                 }
                 ReadVersion::Snapshot(snapshot) => {
@@ -204,6 +208,7 @@ impl Execution<'_> {
     async fn read_current_version(
         &self,
         known: Option<Arc<LoadedVersion>>,
+        announced: Option<AnnouncedVersion>,
         state: &BatchState,
     ) -> Result<BatchOutcome> {
         let Self { service, batch: ReadBatch { requests, cursors, .. }, .. } = self;
@@ -211,13 +216,13 @@ impl Execution<'_> {
             Some(known) => {
                 let reader = self.create_reader(known, state);
                 let confirmation = pin!(async {
-                    let confirmed = self.confirm_version().await?;
+                    let confirmed = self.confirm_version(announced).await?;
                     reader.wait_for_traversals(requests, &confirmed).await;
                     Ok(confirmed)
                 });
                 speculate_read(confirmation, known, pin!(reader.execute_batch(requests, cursors))).await?
             }
-            None => (self.confirm_version().await?, None),
+            None => (self.confirm_version(None).await?, None),
         };
         let has_search = requests.iter().any(ReadRequest::is_search);
         let outcome = match outcome {
@@ -227,6 +232,11 @@ impl Execution<'_> {
                 service
                     .environment
                     .count_event_if(has_search && known.is_some(), "search that began on other content");
+                let is_other_index =
+                    known.as_ref().is_some_and(|known| known.head.index != confirmed.head.index);
+                service
+                    .environment
+                    .count_event_if(has_search && is_other_index, "search that began on another index");
                 drop(known);
                 self.create_reader(&confirmed, state).execute_batch(requests, cursors).await?
             }
@@ -243,8 +253,13 @@ impl Execution<'_> {
         }
     }
 
-    async fn confirm_version(&self) -> Result<Arc<LoadedVersion>> {
-        let version = self.service.version_cache.confirm_version(&self.namespace).await?;
+    async fn confirm_version(&self, announced: Option<AnnouncedVersion>) -> Result<Arc<LoadedVersion>> {
+        let version_cache = &self.service.version_cache;
+        let mut version = version_cache.confirm_version(&self.namespace).await?;
+        if let Some(announced) = announced {
+            let wait = version_cache.wait_for_announced_version(&self.namespace, announced, version);
+            version = Box::pin(wait).await?;
+        }
         check_readable_namespace(&self.namespace.name, &version.head)?;
         Ok(version)
     }

@@ -36,6 +36,8 @@ pub async fn speculate_read<T>(
         Either::Left((confirmed, read)) => (confirmed?, Either::Left(read)),
         Either::Right((result, confirmation)) => (confirmation.await?, Either::Right(ready(result))),
     };
-    let output = if confirmed.head.has_same_content(&known.head) { Some(read.await?) } else { None };
+    // The last entry determines the log only among committed versions, and `known` may be an announced one.
+    let is_same = confirmed.head.has_same_content(&known.head) && confirmed.head.log == known.head.log;
+    let output = if is_same { Some(read.await?) } else { None };
     Ok((confirmed, output))
 }

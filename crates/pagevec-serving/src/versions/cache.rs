@@ -227,7 +227,7 @@ impl VersionCache {
 
     /// Returns a snapshot of at least `min_version`, which the node has seen. Each load is a task of its own, so that it
     /// keeps its progress when its waiters time out.
-    async fn wait_for_version(
+    pub(super) async fn wait_for_version(
         &self,
         namespace: &Arc<Namespace>,
         min_version: u64,
@@ -279,7 +279,8 @@ impl VersionCache {
             _ = self.changes.send(RunSetChange::Removed(namespace.name.clone()));
         }
         let admission = self.admit_log_load(namespace, &head.log).await;
-        let result = self.build_version(namespace, head.clone(), self.get_loaded_version(namespace)).await;
+        let result =
+            self.build_version(namespace, head.clone(), self.find_base_version(namespace, &head)).await;
         let snapshot = Arc::new(self.check_for_lost_object(namespace, &head, result).await?);
         let (previous, index_without_log) = {
             let mut loaded = entry.snapshot.lock();

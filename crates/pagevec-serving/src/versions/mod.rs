@@ -1,5 +1,6 @@
 //! The versions of namespaces that are loaded for queries.
 
+mod announced;
 mod cache;
 mod candidates;
 mod detached_load;
@@ -15,6 +16,7 @@ mod recent_check;
 mod recent_logs;
 mod tops;
 
+pub use self::announced::AnnouncedVersion;
 pub use self::cache::{Derivation, Prepare, Refresh, VersionCache};
 pub(crate) use self::load_limits::LoadLimits;
 pub use self::loaded::{LoadedIndex, LoadedVersion};

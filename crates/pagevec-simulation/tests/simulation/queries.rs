@@ -1,5 +1,6 @@
 //! Freshness, completeness and reproducibility of answers.
 
+mod announced_swaps;
 mod restored_cursors;
 mod speculation;
 mod version_loads;
