@@ -58,6 +58,8 @@ pub struct Publisher {
     publication_mutex: Mutex<()>,
     /// All jobs but flushes take this first. Both mutexes are fair, so a flush waits for at most one publication.
     background_mutex: Mutex<()>,
+    /// Held from the start of a commit until its publication is recorded.
+    commit_mutex: Mutex<()>,
     is_flush_waiting: watch::Sender<bool>,
 }
 
@@ -73,6 +75,7 @@ impl Publisher {
             trial_permits: Semaphore::new(MAX_BACKGROUND_TRIAL_COUNT),
             publication_mutex: Mutex::new(()),
             background_mutex: Mutex::new(()),
+            commit_mutex: Mutex::new(()),
             is_flush_waiting: watch::Sender::new(false),
         }
     }
@@ -130,6 +133,8 @@ impl Publisher {
         let mut preemption_delay = PREEMPTION_DELAY;
         loop {
             let run_trial = || async {
+                // An edit of the index that is being replaced would have to be resolved again.
+                drop(self.commit_mutex.lock().await);
                 let base = self.pin_base(ticket).await?;
                 Box::pin(Trial::measure_edit(builder, &base, resolve_edit(base.clone()).await?)).await
             };
@@ -182,6 +187,7 @@ impl Publisher {
         };
         let Some(candidate) = candidate else { return Ok(SwapOutcome::Outdated) };
         self.term.catalog.version_cache.set_candidate(&self.term.namespace, candidate.index.clone());
+        let _commit_guard = self.commit_mutex.lock().await;
         let version = self.commit_change(&candidate.change).await?;
         let publication = candidate.change.publication;
         self.record_publication(ticket.number, candidate);

@@ -108,7 +108,6 @@ fn compaction_keeps_the_patches_of_a_flush_whose_reply_is_outstanding() {
     });
 }
 
-/// With other store latencies, the compaction overtakes that reply, and writes its overlay twice.
 #[test]
 fn compaction_resolves_late_patches_once_while_the_reply_to_a_flush_is_outstanding() {
     run_scenario(Topology::default(), async |simulation| {
