@@ -18,7 +18,8 @@ An entry describes the code of its time, and its decision is current unless mark
 
 ## Search
 
-- [Routing: which segments a query visits](routing.md)
+- [Routing: which segments a query visits](routing.md), partly superseded by [router-cpu.md](router-cpu.md)
+- [The router's time on four billion rows](router-cpu.md)
 - [Which codes a query scans](in-memory-walk.md)
 - [The walk at 100 million rows](walk-at-scale.md)
 - [One search in resumable steps](resumable-search.md), partly superseded by [search-ablations.md](search-ablations.md)
