@@ -144,4 +144,5 @@ probably visits most of them at either level, and short queries scanned only 11%
 the sampling leaves 37% of the centroids (calculated).
 
 Later, 300 short queries on 400,000 all-MiniLM-L6-v2 rows in 800 runs had a recall of 0.9957 with and without the halving, and scanned 12% fewer codes with it. They visited almost
-every segment either way, so the loss on a large index is still unmeasured.
+every segment either way, as they did in 3,000 runs, with 0.9933 both times. On 4 million generated rows in 400 runs, short queries with 8 extra levels had 0.9889 in 158 segments
+without the halving, 0.9884 in 147 with it, and 0.9861 in 104 without any extra effort. No larger index was measured.

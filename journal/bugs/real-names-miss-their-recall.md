@@ -1,4 +1,4 @@
-# Queries for rare names had a recall of 0.94 on 400,000 real rows
+# Queries for rare names had a recall of 0.94 on 400,000 real rows (partly open)
 
 **Found by** a model developer, in a study of [the sign scan](../sign-scan.md).
 
@@ -41,6 +41,8 @@ No query has more tasks. A query without a sign scan does the same work. At 128 
 The bound separates best, also at 128 dimensions, but there the threshold is 0.88. Relative to the blocks it is not stable: in 64 runs the last row selects 36% of the names. The recall
 check could calibrate it on stored rows, which needs a field in the head and was not tried.
 
-**Open.** At 160 dimensions the recall is still 0.938. The probable cause is the energy ratio, which rests on 32 components there.
+**Open.** On running nodes, the two samples of names now have 0.945 and 0.952 at 384 dimensions, and the first has 0.969 at 128. The study has 0.938 at 160. A tenth of the names get no sign scan, mostly for their
+energy ratio, and those have about 0.7. A ratio of 0.84 adds 0.007 to 0.016, but about doubles the sign scans of ordinary queries, each of which is linear in the rows. It was not adopted.
+The expected failure is `name_queries_with_the_spectrum_of_the_rows_reach_their_recall`.
 
 **Tests.** `names_with_the_alignment_of_chance_get_a_sign_scan`, which had 0.818, and `neighbors_that_a_sign_scan_finds_are_read_like_the_matches_of_a_filter`.

@@ -15,6 +15,10 @@
 
 The two kinds raise the settings only below 0.95. With the other classes' target of 0.97, sampling noise would make ordinary queries slower.
 
+**With the router's fix undone**, on running nodes with a topic of 160,000 among 400,000 generated rows: after its deletion by id, the deleted rows measured 0.825, and the check raised the
+effort from 12 to 14 with 16 extra levels. Independent queries went from 0.797 at the flush, which had left the check to a validation job, to 0.975. With the topic as an attribute, the attribute
+filter raised the extra effort to 12, and `limit.per` then measured 0.959. With the fix, both cases measured 0.99, and `limit.per` by source on real rows 0.984.
+
 **Cost.** Per complete check, up to 64 group searches, and up to 64 further scans of all codes for each kind. A namespace without a categorical attribute and without clustered deletes pays
 only for the bitmaps of runs with at least 1,024 deletes. No client's query changes unless the settings rise.
 

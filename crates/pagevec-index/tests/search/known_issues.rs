@@ -1,7 +1,7 @@
 //! Open bugs. Each test fails on its last assertion.
 
 use super::hard_queries::mix_vectors;
-use super::rare_names::{CORPUS, scale_row_limit};
+use super::rare_names::{CORPUS, generate_wide_topics, scale_row_limit};
 use super::*;
 
 /// The scan of enclosing blocks, which finds rows by their own vectors, exceeds this limit.
@@ -68,5 +68,15 @@ fn an_exhaustive_search_is_exact_for_a_query_along_the_error_of_a_code() {
 fn name_queries_reach_their_recall_above_the_row_limit_of_the_sign_scan() {
     let recall = CORPUS.measure_queries(&CORPUS.name_queries, &Default::default(), scale_row_limit).recall;
     assert!(recall >= 0.9, "the recall of names has fallen to {recall}");
+    assert!(recall >= 0.95, "name queries have a recall of {recall}");
+}
+
+/// The sign scan requires more energy in the trailing components than the rows have, which spares ordinary queries.
+#[test]
+#[should_panic(expected = "name queries have a recall")]
+fn name_queries_with_the_spectrum_of_the_rows_reach_their_recall() {
+    let (model, queries) = generate_wide_topics(384, 0.55);
+    let (recall, _) = model.measure_queries(&queries, &Default::default());
+    assert!(recall >= 0.7, "the recall of names has fallen to {recall}");
     assert!(recall >= 0.95, "name queries have a recall of {recall}");
 }

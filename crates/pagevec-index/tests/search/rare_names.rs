@@ -340,12 +340,13 @@ fn without_a_spectrum_the_sign_scan_does_not_depend_on_the_selectivity() {
     }
 }
 
-/// Returns rows of 128 dimensions in wide topics, and names with 10 mentions each. The standard deviation of the rows falls
+/// Returns rows of `dimension` in wide topics, and names with 10 mentions each. The standard deviation of the rows falls
 /// with the square root of the axis, and that of the names with the power `name_exponent`.
-fn generate_wide_topics(name_exponent: f32) -> (Model, Vec<f32>) {
+pub fn generate_wide_topics(dimension: usize, name_exponent: f32) -> (Model, Vec<f32>) {
     let draw_vector = |random: &mut StdRng, exponent: f32| {
-        let values =
-            (6..).zip(draw_gaussians(random, 128)).map(|(rank, value)| value / (rank as f32).powf(exponent));
+        let values = (6..)
+            .zip(draw_gaussians(random, dimension))
+            .map(|(rank, value)| value / (rank as f32).powf(exponent));
         mix_vectors(&[(1.0, &Vec::from_iter(values))])
     };
     let mut random = StdRng::seed_from_u64(33);
@@ -365,14 +366,14 @@ fn generate_wide_topics(name_exponent: f32) -> (Model, Vec<f32>) {
 /// In 128 dimensions, chance gives these names an alignment that would show a topic in more dimensions.
 #[test]
 fn names_with_the_alignment_of_chance_get_a_sign_scan() {
-    let (model, queries) = generate_wide_topics(0.25);
+    let (model, queries) = generate_wide_topics(128, 0.25);
     let (recall, _) = model.measure_queries(&queries, &Default::default());
     assert!(recall >= 0.97, "name queries have a recall of {recall}");
 }
 
 #[test]
 fn neighbors_that_a_sign_scan_finds_are_read_like_the_matches_of_a_filter() {
-    let (model, queries) = generate_wide_topics(0.4);
+    let (model, queries) = generate_wide_topics(128, 0.4);
     let count_reads = |template: SearchRequest| {
         let requests =
             queries.chunks(128).map(|query| SearchRequest { vector: query.to_vec(), ..template.clone() });
