@@ -18,6 +18,7 @@ That held for [the own fleet](bugs/upload-after-purge.md) and for [a superseded 
 
 - **The kernel tells a paused process from an ended one.** It accepts the connection, and nothing answers the TLS handshake. That needs no cooperation, so it covers earlier releases.
 - **The prober holds its connection.** Each one stays in the listen backlog of the paused process, and a full backlog looks like a lost machine. The backlog is now 4,096 instead of 128, which the reconnections of 40 peers could fill.
+- **A connection that ends without a response shows no process.** The proxy of a service mesh accepts connections for a lost machine, and closes them later. The first version would have taken that for a new pause in every attempt, and never made a proof.
 - **Every node confirms before the listing, not only the indexers.** A query node first learns the version, and then completes the commit, the log upload or the import part that it had begun.
 - **Replies name the expired nodes,** because an indexer that started later has never seen their heartbeats. For the same reason a standby watches the active fleet.
 - **An unreachable node of another fleet is probed every 20 s.** Any other result counts as a return, and leads to another listing.

@@ -106,6 +106,8 @@ pub struct Cluster {
     foreign_writers: watch::Sender<ForeignWriters>,
     /// The HTTP address of each node in [`Self::list_paused_nodes`].
     paused_nodes: Mutex<BTreeMap<NodeId, Arc<str>>>,
+    /// The nodes that have left that list because the connection ended without a response.
+    unanswered_ids: Mutex<BTreeSet<NodeId>>,
     /// The hash of the certificate authority, which every node derives from the bucket's secret.
     authority_hash: blake3::Hash,
     heartbeat_interval: Duration,
@@ -171,6 +173,7 @@ impl Cluster {
             fleet,
             foreign_writers: watch::Sender::default(),
             paused_nodes: Mutex::default(),
+            unanswered_ids: Mutex::default(),
             authority_hash,
             heartbeat_interval: config.heartbeat_interval,
             connector: Arc::new(Connector::new(view.clone(), transport, tls)),

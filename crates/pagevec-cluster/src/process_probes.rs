@@ -23,7 +23,7 @@ const FIRST_RECONNECT_DELAY: Duration = Duration::from_secs(60);
 pub enum ProbeResult {
     /// Nothing listens there, or another node does.
     Stopped,
-    /// The machine does not answer. It can be lost, frozen or cut off.
+    /// The machine does not answer, or a proxy closes the connection for it. It can be lost, frozen or cut off.
     Unreachable,
     /// The connection is accepted, but the handshake gets no response.
     Paused,
@@ -42,7 +42,12 @@ impl Cluster {
             Err(result) => return result,
         };
         if let Ok(result) = timeout(PROBE_TIMEOUT, &mut handshake).await {
+            self.unanswered_ids.lock().remove(&member.id);
             return result;
+        }
+        // A proxy accepts connections for a lost machine too, and would make it look paused in every probe.
+        if self.unanswered_ids.lock().contains(&member.id) && !self.view.contains_member(member) {
+            return ProbeResult::Unreachable;
         }
         if self.paused_nodes.lock().insert(member.id, member.http_address.clone()).is_none() {
             tracing::warn!(node = %member.http_address, "purges wait until this paused node resumes or ends");
@@ -76,6 +81,12 @@ impl Cluster {
         let handshake = async move {
             match connector.tls.connect(stream).await {
                 Ok(session) if session.peer_id != id => ProbeResult::Stopped,
+                // Any other error is that of a TLS response.
+                Err(error)
+                    if !matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::PermissionDenied) =>
+                {
+                    ProbeResult::Unreachable
+                }
                 _ => ProbeResult::Responsive,
             }
         };
@@ -88,11 +99,16 @@ impl Cluster {
         mut handshake: BoxFuture<'static, ProbeResult>,
     ) {
         let mut reconnect_delay = FIRST_RECONNECT_DELAY;
-        while timeout(reconnect_delay, handshake).await.is_err()
-            && let Ok(next_handshake) = self.start_handshake(&member).await
-        {
-            (handshake, reconnect_delay) = (next_handshake, 2 * reconnect_delay);
-        }
+        let result = loop {
+            if let Ok(result) = timeout(reconnect_delay, handshake).await {
+                break result;
+            }
+            match self.start_handshake(&member).await {
+                Ok(next_handshake) => (handshake, reconnect_delay) = (next_handshake, 2 * reconnect_delay),
+                Err(result) => break result,
+            }
+        };
+        self.unanswered_ids.lock().extend((result == ProbeResult::Unreachable).then_some(member.id));
         sleep(WRITE_COMPLETION_DELAY).await;
         self.paused_nodes.lock().remove(&member.id);
     }

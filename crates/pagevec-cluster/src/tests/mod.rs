@@ -340,3 +340,21 @@ async fn a_process_that_has_left_does_not_hide_its_successor() {
         sleep(Duration::from_secs(7)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_machine_behind_a_proxy_counts_as_paused_only_once() {
+    let fixture = Fixture::new();
+    let (node, proxy) = (fixture.start_node("node").await, fixture.network.bind("lost:1"));
+    assert_eq!(node.probe_process(&node.get_local_member()).await, ProbeResult::Responsive);
+    let member = Member { id: NodeId(1), rpc_address: "lost:1".into(), ..node.get_local_member() };
+    tokio::spawn(async move {
+        while let Ok(_stream) = proxy.accept().await {
+            sleep(TIMEOUT).await;
+        }
+    });
+    for expected in [ProbeResult::Paused, ProbeResult::Unreachable, ProbeResult::Unreachable] {
+        assert_eq!(node.probe_process(&member).await, expected);
+        sleep(2 * TIMEOUT).await;
+        assert!(node.list_paused_nodes().is_empty());
+    }
+}
