@@ -4,6 +4,7 @@
 //! The first stages [rank](super::density::estimate_densities) all groups, whether or not their rows can be returned. The
 //! *remainder* uses no rank: a group's rows within the bound follow from its margin, whatever the nearer groups hold.
 
+use pagevec_vector::{compute_dot_product, sum_terms};
 use rustc_hash::FxHashMap;
 
 use super::density::estimate_fractions_within_bound;
@@ -65,12 +66,13 @@ pub(super) struct FurtherTask {
 pub(super) struct Remainder<'a> {
     segments: &'a [ExpandedSegment],
     distances: &'a [f32],
-    row_counts: &'a [f32],
     coverage: &'a StepCoverage,
     result: StepResult,
     /// The fraction of the neighbors per row of each group, if all of its rows can be returned.
     densities: Vec<f32>,
-    is_searched: Vec<bool>,
+    /// The rows of each group are in one of these, and the other has 0.
+    searched_row_counts: Vec<f32>,
+    unsearched_row_counts: Vec<f32>,
     /// The fraction of the rows of an unsearched group that are assumed to match the filter.
     selectivity: f32,
 }
@@ -92,9 +94,15 @@ impl StepCoverage {
         self.0.len()
     }
 
-    /// Returns whether a task has expanded each group of `segments`. A task expands the groups with the smallest `distances`.
-    fn mark_searched_groups(&self, segments: &[ExpandedSegment], distances: &[f32]) -> Vec<bool> {
-        let (mut is_searched, mut sort_keys) = (vec![false; distances.len()], Vec::new());
+    /// Returns the `row_counts` of those groups of `segments` that a task has expanded, and 0 for the others. A task expands
+    /// the groups with the smallest `distances`.
+    fn count_searched_rows(
+        &self,
+        segments: &[ExpandedSegment],
+        distances: &[f32],
+        row_counts: &[f32],
+    ) -> Vec<f32> {
+        let (mut searched_row_counts, mut sort_keys) = (vec![0.0; distances.len()], Vec::new());
         for segment in segments {
             let Some(coverage) = self.0.get(&segment.key) else { continue };
             let keys = distances[segment.groups.clone()].iter().map(|&distance| get_sort_key(distance));
@@ -105,11 +113,14 @@ impl StepCoverage {
                 sort_keys.extend(keys.clone());
                 last_key = *sort_keys.select_nth_unstable(count.saturating_sub(1)).1;
             }
-            for (is_searched, key) in is_searched[segment.groups.clone()].iter_mut().zip(keys) {
-                *is_searched = key <= last_key;
+            let groups = keys.zip(&row_counts[segment.groups.clone()]);
+            for (searched_count, (key, &row_count)) in
+                searched_row_counts[segment.groups.clone()].iter_mut().zip(groups)
+            {
+                *searched_count = if key <= last_key { row_count } else { 0.0 };
             }
         }
-        is_searched
+        searched_row_counts
     }
 }
 
@@ -132,15 +143,17 @@ impl<'a> Remainder<'a> {
         );
         let inverse_width = 1.0 / result.width as f32;
         densities.iter_mut().for_each(|density| *density *= inverse_width);
-        let is_searched = coverage.mark_searched_groups(segments, distances);
+        let searched_row_counts = coverage.count_searched_rows(segments, distances, row_counts);
+        let unsearched_row_counts =
+            row_counts.iter().zip(&searched_row_counts).map(|(total, searched)| total - searched).collect();
         let remainder = Self {
             segments,
             distances,
-            row_counts,
             coverage,
             result,
             densities,
-            is_searched,
+            searched_row_counts,
+            unsearched_row_counts,
             selectivity: 1.0,
         };
         // If the matches are clustered, any unsearched group can be one of their clusters.
@@ -152,8 +165,7 @@ impl<'a> Remainder<'a> {
 
     /// Returns whether the rows near the query are excluded, and further tasks would add enough neighbors for a stage.
     pub fn needs_stage(&self, parameters: &SearchParameters) -> bool {
-        let near_selectivity =
-            self.compute_searched_selectivity(|group| self.densities[group], f32::MIN_POSITIVE);
+        let near_selectivity = self.compute_searched_selectivity(|density| density, f32::MIN_POSITIVE);
         let sum_gains = || self.list_further_tasks(parameters).iter().map(|task| task.net_gain).sum::<f32>();
         (self.result.is_truncated || self.selectivity >= MIN_EXCLUSION_RATIO * near_selectivity)
             && sum_gains() > MIN_GAIN_FRACTION * parameters.max_miss_share
@@ -169,26 +181,24 @@ impl<'a> Remainder<'a> {
     /// Returns the selectivity of the searched groups that are about as far as the unsearched ones. Nearer groups say
     /// nothing about those, so without any it is 1.
     fn estimate_comparable_selectivity(&self) -> f32 {
-        let (mut fraction, mut weighted_density) = (f32::MIN_POSITIVE, 0.0);
-        for ((&density, &is_searched), row_count) in
-            self.densities.iter().zip(&self.is_searched).zip(self.row_counts)
-        {
-            let group_fraction = if is_searched { 0.0 } else { density * row_count };
-            fraction += group_fraction;
-            weighted_density += group_fraction * density;
-        }
+        let (densities, row_counts) = (&self.densities, &self.unsearched_row_counts);
+        let fraction = f32::MIN_POSITIVE + compute_dot_product(densities, row_counts);
+        let weighted_density: f32 =
+            sum_terms(densities, row_counts, |density, row_count| density * row_count * density);
         let max_density = MAX_COMPARABLE_FRACTION_RATIO * weighted_density / fraction;
-        self.compute_searched_selectivity(|group| f32::from(self.densities[group] <= max_density), 1.0)
+        self.compute_searched_selectivity(|density| f32::from(density <= max_density), 1.0)
     }
 
-    /// Returns the mean selectivity of the searched groups, each of whose rows has the weight `get_weight(group)`. A
+    /// Returns the mean selectivity of the searched groups, each of whose rows has the weight `get_weight(density)`. A
     /// selectivity of 1 has `prior_weight`.
-    fn compute_searched_selectivity(&self, get_weight: impl Fn(usize) -> f32, prior_weight: f32) -> f32 {
+    fn compute_searched_selectivity(&self, get_weight: impl Fn(f32) -> f32, prior_weight: f32) -> f32 {
         let (mut total_weight, mut matching_weight) = (prior_weight, prior_weight);
         for segment in self.segments {
             let Some(coverage) = self.coverage.0.get(&segment.key) else { continue };
-            let groups = segment.groups.clone().filter(|&group| self.is_searched[group]);
-            let weight: f32 = groups.map(|group| get_weight(group) * self.row_counts[group]).sum();
+            let (densities, row_counts) =
+                (&self.densities[segment.groups.clone()], &self.searched_row_counts[segment.groups.clone()]);
+            let weight: f32 =
+                sum_terms(densities, row_counts, |density, row_count| get_weight(density) * row_count);
             total_weight += weight;
             matching_weight += weight * coverage.matches.selectivity;
         }
@@ -206,20 +216,21 @@ impl<'a> Remainder<'a> {
         let selectivity = self.selectivity.max(coverage.matches.selectivity);
         let searched_selectivity = selectivity.min(coverage.matches.max_selectivity);
         let min_group_density = min_density / compute_filter_spread(self.selectivity);
-        let (mut searched_fraction, mut unsearched_fraction) = (0.0, 0.0);
-        let (mut row_count, mut max_distance) = (0.0, f32::MIN);
-        for group in segment.groups.clone() {
-            let (fraction, group_selectivity) = match self.is_searched[group] {
-                true => (&mut searched_fraction, searched_selectivity),
-                false => (&mut unsearched_fraction, selectivity),
+        let densities = &self.densities[segment.groups.clone()];
+        let sum_dense_groups = |row_counts: &[f32], selectivity: f32| -> (f32, f32) {
+            let row_counts = &row_counts[segment.groups.clone()];
+            let count_rows = |density: f32, row_count: f32| {
+                if density * selectivity >= min_group_density { row_count } else { 0.0 }
             };
-            let density = self.densities[group] * group_selectivity;
-            if density >= min_group_density {
-                *fraction += density * self.row_counts[group];
-                row_count += self.row_counts[group];
-                max_distance = max_distance.max(self.distances[group]);
-            }
-        }
+            let compute_fraction =
+                |density, row_count| density * selectivity * count_rows(density, row_count);
+            (sum_terms(densities, row_counts, compute_fraction), sum_terms(densities, row_counts, count_rows))
+        };
+        let (searched_fraction, searched_row_count) =
+            sum_dense_groups(&self.searched_row_counts, searched_selectivity);
+        let (unsearched_fraction, unsearched_row_count) =
+            sum_dense_groups(&self.unsearched_row_counts, selectivity);
+        let row_count = searched_row_count + unsearched_row_count;
         let searched_fraction = MAX_SEARCHED_FRACTION.min(searched_fraction);
         let score_offset = compute_score_offset((searched_fraction + unsearched_fraction).min(1.0));
         let level_count = ((score_offset - coverage.score_offset) / BLOCK_SCORE_PER_LEVEL).max(0.0);
@@ -230,6 +241,12 @@ impl<'a> Remainder<'a> {
             min_group_density * row_count + min_density * compute_task_cost(segment, parameters.task_cost);
         let net_gain = unsearched_fraction + searched_gain - cost;
         (net_gain > 0.0).then(|| {
+            let dense_groups = segment.groups.clone().filter(|&group| {
+                let is_searched = self.searched_row_counts[group] > 0.0;
+                self.densities[group] * if is_searched { searched_selectivity } else { selectivity }
+                    >= min_group_density
+            });
+            let max_distance = dense_groups.map(|group| self.distances[group]).fold(f32::MIN, f32::max);
             let groups =
                 self.distances[segment.groups.clone()].iter().filter(|&&distance| distance <= max_distance);
             let step = TraversalStep {
