@@ -40,6 +40,9 @@ The vectorized densities had gained 21% on an earlier router. Here their gain is
 - **Shards and forced probes** each took one pass over all segments per shard or covering run. They are now sorted once, and the set cover is lazy.
 - **The run graph** was still followed after all runs had been measured. Up to 512 runs it is not descended at all. These last two changes were not timed by themselves.
 
+A later change vectorized the sums of the remainder. The mean of the filter fell from 5.5 to 5.8 ms to 4.9 to 5.4, in three passes beside each other. Its p99 stayed at 14 to 16 ms, and the work counts were equal.
+With that change and 10,386 runs (11 billion rows), one run had a p99 of 7, 15 and 19 ms for the three classes.
+
 ## The floor of the extra effort
 
 Followers kept half of the extra effort, however many they were. The plan was to remove that floor, which generated rows had suggested was nearly free.
@@ -82,4 +85,5 @@ Plain searches and selective filters keep nearly all their tasks. Every way to c
 
 ## What remains
 
-With a filter, the measuring of centroids takes over a third of the model's profile, the check of the remainder about a tenth, and the cache misses in the runs' summaries another tenth.
+With a filter, the measuring of centroids takes over a third of the model's profile, and the cache misses in the runs' summaries a tenth.
+The CPU time of a whole cluster was not measured for these changes alone.
