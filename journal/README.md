@@ -138,6 +138,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Loading segments beside queries](paced-loads.md)
 - [A load that hung, and retries that repeated their failure](hanging-loads.md)
 - [Slowness moves no data](slowness.md), partly superseded by [queue-detection.md](queue-detection.md)
+- [Stalled machines: hedges, backlogs and wide subqueries](stalled-machines.md)
 - [Hedged subqueries and stand-ins](hedging.md), partly superseded by [slowness.md](slowness.md)
 - [Stand-ins that feed each other](stand-ins.md), superseded by [slowness.md](slowness.md)
 

@@ -73,4 +73,4 @@ one-core node for 20% of the time, in slices of 5 to 50 ms, under Zipf traffic a
 | 40 | 16 | 144 | 331 |
 
 Nothing was changed for this, and the last two rows miss 300 ms. A larger fleet calls more nodes per stage, so most stages probably meet a stall. A fifth of the calls are then slow, which
-exhausts the hedge budget of 5% and raises the 90th percentile that sets the hedge delay. A larger budget on idle nodes and a delay from the median are untried.
+exhausts the hedge budget of 5% and raises the 90th percentile that sets the hedge delay. [stalled-machines.md](stalled-machines.md) continues this.

@@ -27,6 +27,10 @@ impl QueryWaits {
         self.latency + if is_scanning { Duration::ZERO } else { self.updated_at.elapsed() }
     }
 
+    pub fn is_reading(&self) -> bool {
+        self.read_round_count > 0
+    }
+
     fn apply_change(&mut self, change: impl FnOnce(&mut Self)) {
         self.latency = self.compute_latency();
         self.updated_at = Instant::now();

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use pagevec_error::Error;
 use pagevec_storage::Priority;
 use serde::{Deserialize, Serialize};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 pub use self::exclusion::choose_excluded_nodes;
 use self::report::format_report_keys;
@@ -24,6 +24,8 @@ use crate::{Cluster, Health, Member, NodeId, Rpc};
 
 /// A peer is reported after this many failed probes in a row, one per heartbeat interval.
 const REPORTED_FAILURE_COUNT: u32 = 3;
+/// The further probes of a peer that has failed fewer. They cost no message while it stays silent.
+const RECHECKS_PER_ROUND: u32 = 20;
 /// A silent peer fails a probe much earlier, so only a peer that is busy sending uses this time.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -59,12 +61,36 @@ impl Cluster {
         let mut rounds = interval(self.heartbeat_interval);
         rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            rounds.tick().await;
+            tokio::select! {
+                biased;
+                _ = rounds.tick() => {}
+                () = self.recheck_unreported_peers(&mut failure_counts) => {}
+            }
             let failed_ids = self.find_unreachable_peers(failure_counts.keys().copied()).await;
             let count_failure = |id| (id, failure_counts.get(&id).map_or(1, |count| count + 1));
             failure_counts = failed_ids.into_iter().map(count_failure).collect();
             if let Err(error) = self.store_report(&failure_counts).await {
                 tracing::warn!(%error, "cannot store the report of unreachable peers");
+            }
+        }
+    }
+
+    /// Removes the unreported peers of `failure_counts` that answer between two rounds, and never returns. A node that
+    /// stalls periodically can miss the probe of each round.
+    async fn recheck_unreported_peers(self: &Arc<Self>, failure_counts: &mut BTreeMap<NodeId, u32>) {
+        let mut peers =
+            if failure_counts.is_empty() { Vec::new() } else { self.view.directory.lock().list_live_peers() };
+        loop {
+            peers.retain(|peer| {
+                failure_counts.get(&peer.id).is_some_and(|&count| count < REPORTED_FAILURE_COUNT)
+            });
+            if peers.is_empty() {
+                return std::future::pending().await;
+            }
+            sleep(self.heartbeat_interval / RECHECKS_PER_ROUND).await;
+            let failed_ids = self.probe_links(&peers, ProbeLink::default()).await;
+            for peer in peers.iter().filter(|peer| !failed_ids.contains(&peer.id)) {
+                failure_counts.remove(&peer.id);
             }
         }
     }

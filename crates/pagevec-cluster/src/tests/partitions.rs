@@ -1,5 +1,7 @@
 //! Lasting partitions between nodes that still reach the store.
 
+use futures::future::join_all;
+
 use super::*;
 
 const RECOVERY_DELAY: Duration = Duration::from_secs(55);
@@ -189,5 +191,23 @@ async fn a_joining_node_counts_for_the_side_of_an_active_one() {
         sleep(RECOVERY_DELAY).await;
         assert!(isolated_node.is_excluded(), "isolated_index is {isolated_index}");
         assert_one_cluster(&nodes).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_stalls_with_the_period_of_the_probes_is_not_excluded() {
+    let (fixture, mut nodes) = (Fixture::new(), Vec::new());
+    for index in 0..5 {
+        nodes.push(fixture.start_node(&format!("peer{index}")).await);
+        sleep(Duration::from_millis(800)).await;
+    }
+    let (stalling_node, healthy_nodes) = nodes.split_last().unwrap();
+    for _ in 0..20 {
+        fixture.network.isolate("peer4:1");
+        let calls = join_all(healthy_nodes.iter().map(|node| call_echo(node, stalling_node)));
+        tokio::join!(calls, sleep(Duration::from_millis(4000)));
+        fixture.network.heal();
+        sleep(Duration::from_millis(1000)).await;
+        assert!(nodes.iter().all(|node| node.get_members().len() == nodes.len() && !node.is_excluded()));
     }
 }

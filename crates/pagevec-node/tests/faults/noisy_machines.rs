@@ -54,7 +54,7 @@ fn short_stalls_of_all_nodes_keep_the_latency_limit_and_refuse_nothing() {
     assert!(is_within_limit(&outcomes, MAX_NORMAL_P99_MS), "{outcomes}");
 }
 
-/// A known issue: about half of the seeds miss the limit, and a few refuse a quarter of the queries.
+/// A known issue: on some seeds the recall check raises the effort, on a few until the queries need all remaining CPU time.
 #[test]
 #[should_panic(expected = "a seed refuses queries or exceeds the latency limit")]
 fn short_stalls_of_forty_nodes_keep_the_latency_limit_on_every_seed() {

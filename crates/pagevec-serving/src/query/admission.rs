@@ -43,8 +43,11 @@ const SMALL_CLUSTER_MIN_LIMIT: usize = 32;
 const MIN_QUEUED_QUERY_COUNT: usize = 6;
 /// The tasks per worker thread in the runtime's global queue that count as a backlog.
 const BACKLOG_TASKS_PER_THREAD: usize = 128;
-/// A search of this age is cancelled under overload.
-const SHEDDING_AGE: Duration = Duration::from_millis(900);
+/// A search of this age is cancelled under overload. Its timer waits in the run queue of its coordinator, so the rest of
+/// a second is left for that.
+const SHEDDING_AGE: Duration = Duration::from_millis(750);
+/// The same for a search that waits for its reads, which are its last step.
+const READ_SHEDDING_AGE: Duration = Duration::from_millis(900);
 const SHEDDING_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Counts the running queries of a node.
@@ -138,7 +141,7 @@ impl QueryPermit {
         sleep(SHEDDING_AGE).await;
         let cause = loop {
             let waits = get_query_waits();
-            if waits.compute_latency() >= SHEDDING_AGE {
+            if waits.compute_latency() >= if waits.is_reading() { READ_SHEDDING_AGE } else { SHEDDING_AGE } {
                 if waits.is_sheddable {
                     break "needs a replica that is overloaded, or that is loading the segments of lost nodes";
                 }
@@ -307,7 +310,7 @@ impl State {
                 // Doubling alone would leave a small limit within the variation of random arrivals for seconds.
                 self.limit += 1.0 / self.limit;
             }
-        } else if read_latency >= SHEDDING_AGE && self.last_success < Some(now - read_latency) {
+        } else if read_latency >= READ_SHEDDING_AGE && self.last_success < Some(now - read_latency) {
             // While all reads time out, lifting the limit gains no success. The next search may take as long to fail.
             self.record_read_queue(now, now + latency);
         }

@@ -18,7 +18,7 @@ use pagevec_index::{
     Extent, Filter, IndexView, LogMask, Patch, RowLocation, ScanFilter, ScanQuery, ScanReply, SectionPage,
     SegmentTask, SelectQuery, SelectReply,
 };
-use pagevec_storage::{Budget, HedgePolicy, LatencyTracker, send_hedged};
+use pagevec_storage::{WakeFilter, send_hedged};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +26,7 @@ use super::cache::SegmentCache;
 use super::config::SegmentsConfig;
 use super::filter_leases::{MAX_UNRESERVED_FILTER_BYTES, call_under_lease};
 use super::fleet::Owner;
+use super::hedging::{CallClass, HedgeControl, wait_for_replies};
 use super::key_client::KeyClient;
 use super::locator::SegmentLocator;
 use super::overlays::PatchLookup;
@@ -54,27 +55,7 @@ const MAX_FAILED_NODE_COUNT: usize = 6;
 const NODE_REMOVAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// For this long after a loss of nodes, the segments that had no other replica are being loaded again.
 const RELOAD_DURATION: Duration = Duration::from_secs(15);
-const HEDGE_POLICY: HedgePolicy = HedgePolicy {
-    initial_delay: Duration::from_millis(15),
-    min_delay: Duration::from_millis(15),
-    // The work per subquery varies more than the latency of a store request.
-    latency_multiplier: 2.5,
-};
-const HEDGES_PER_CALL: f64 = 0.05;
-const HEDGE_BURST_COUNT: f64 = 64.0;
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(15);
-
-/// The state of hedging that all operations of a coordinator share.
-struct HedgeControl {
-    latency: LatencyTracker,
-    budget: Budget,
-}
-
-impl Default for HedgeControl {
-    fn default() -> Self {
-        Self { latency: LatencyTracker::default(), budget: Budget::new(HEDGES_PER_CALL, HEDGE_BURST_COUNT) }
-    }
-}
 
 /// One operation in progress. An *item* is an index into `tasks`.
 struct Scatter<'a, O: SegmentOperation> {
@@ -85,6 +66,8 @@ struct Scatter<'a, O: SegmentOperation> {
     operation: Arc<O>,
     /// The memory of the filter that each subquery includes.
     filter_bytes: usize,
+    /// See [`SegmentOperation::estimate_task_cost`].
+    task_cost: usize,
     tasks: &'a [(SegmentAddress, O::Task)],
 }
 
@@ -267,7 +250,9 @@ impl SegmentClient {
         let sent_filter = operation.get_scan_filter().map(ScanFilter::get_source_filter);
         let filter_bytes = sent_filter.or_else(|| operation.get_filter()).map_or(0, Filter::get_memory_bytes);
         let routes = self.locator.get_routes(run_set);
-        let scatter = Scatter { client: self, run_set, routes, tag, operation, filter_bytes, tasks };
+        let task_cost = operation.estimate_task_cost();
+        let scatter =
+            Scatter { client: self, run_set, routes, tag, operation, filter_bytes, task_cost, tasks };
         scatter.dispatch(items, Exclusions::default()).await
     }
 }
@@ -287,7 +272,8 @@ impl<O: SegmentOperation> Scatter<'_, O> {
                 })?;
             let calls = groups.into_iter().map(|mut group| {
                 group.items.iter_mut().for_each(|(index, _)| *index = items[*index]);
-                self.call_with_hedge(group.owner, group.items, &exclusions)
+                // Each reply would otherwise poll all pending calls, with their timers.
+                WakeFilter::new(self.call_with_hedge(group.owner, group.items, &exclusions))
             });
             Ok(try_join_all(calls).await?.into_iter().flatten().collect())
         }
@@ -312,6 +298,7 @@ impl<O: SegmentOperation> Scatter<'_, O> {
             &self.routes,
             exclusions,
             self.get_avoided_health(),
+            self.client.hedging.lock().get_median_latency(),
         )
     }
 
@@ -413,23 +400,39 @@ impl<O: SegmentOperation> Scatter<'_, O> {
         owner: &Owner,
         group: &[(usize, MissPolicy)],
         is_hedge: bool,
-        exclude_owner: impl FnOnce() -> Exclusions,
+        exclude_owner: impl Fn() -> Exclusions,
     ) {
         let SegmentClient { hedging, cluster, .. } = self.client;
-        let delay = hedging.lock().latency.compute_hedge_delay(&HEDGE_POLICY);
-        sleep(delay).await;
-        let exclusions = exclude_owner();
+        let start = Instant::now();
+        let delays = hedging.lock().compute_delays(self.classify_call(group));
         let has_replicas = || {
+            let exclusions = exclude_owner();
             let mut router = self.create_router(&exclusions);
             group.iter().all(|&(item, _)| router.has_replica(self.tasks[item].0))
         };
         let is_slow_everywhere = self.operation.is_long() || self.tag.is_backlogged;
-        if !is_hedge && !is_slow_everywhere && has_replicas() && hedging.lock().budget.try_spend() {
-            return;
+        let may_use_budget = !is_hedge && !is_slow_everywhere;
+        if let Some(early_delay) = delays.early_delay.filter(|_| may_use_budget) {
+            wait_for_replies(start + early_delay).await;
+            if has_replicas() && hedging.lock().early_budget.try_spend() {
+                return;
+            }
         }
-        while get_replica_health(cluster, &owner.member) < self.get_avoided_health() || !has_replicas() {
+        wait_for_replies(start + delays.common_delay).await;
+        let mut budget_time = may_use_budget.then_some(start + delays.class_delay);
+        loop {
+            let is_due = budget_time.take_if(|time| *time <= Instant::now()).is_some();
+            let is_avoided = get_replica_health(cluster, &owner.member) >= self.get_avoided_health();
+            if (is_avoided || is_due) && has_replicas() && (is_avoided || hedging.lock().budget.try_spend()) {
+                return;
+            }
             sleep(HEALTH_POLL_INTERVAL).await;
         }
+    }
+
+    fn classify_call(&self, group: &[(usize, MissPolicy)]) -> CallClass {
+        let task_cost = group.len().saturating_mul(self.task_cost);
+        CallClass::new(self.operation.get_filter().is_some(), task_cost, self.tasks.len())
     }
 
     /// Returns the outputs, and the items whose segments are not resident on `owner`.
@@ -463,11 +466,7 @@ impl<O: SegmentOperation> Scatter<'_, O> {
             self.routes.serving.fleet.record_tasks(owner, (code_count / CODES_PER_TASK) as u32);
         }
         if *is_sample && !self.tag.is_backlogged {
-            let mut hedging = self.client.hedging.lock();
-            // A pause of this node delays all of its calls, and must not postpone later hedges by that time.
-            let latency = (now - start).min(hedging.latency.compute_hedge_delay(&HEDGE_POLICY));
-            hedging.latency.record_latency(latency);
-            hedging.budget.record_success();
+            self.client.hedging.lock().record_call(self.classify_call(group), now - start);
         }
         let missed: Vec<usize> = reply.missed_indexes.iter().map(|&index| group[index].0).collect();
         let get_key = |item: usize| self.run_set.get_page_key(self.tasks[item].0);

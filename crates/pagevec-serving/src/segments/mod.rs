@@ -11,6 +11,7 @@ mod fair_queue;
 mod filter_leases;
 mod fleet;
 mod handover;
+mod hedging;
 mod key_client;
 mod key_server;
 mod key_shard;

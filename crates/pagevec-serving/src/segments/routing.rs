@@ -24,6 +24,10 @@ const OVERLOAD_RATIO: f32 = 1.25;
 const OVERLOAD_COST_EXPONENT: i32 = 12;
 /// Bounds the base of that power, which must not overflow.
 const MAX_OVERLOAD: f32 = 32.0;
+/// Beyond this multiple of the median latency of all calls, and at least the next constant, the work of a node counts
+/// in proportion to its latency. Otherwise the powers above would keep a slow replica of a hot segment at its full share.
+const SLOW_LATENCY_RATIO: u32 = 4;
+const MIN_SLOW_LATENCY: Duration = Duration::from_millis(30);
 /// A local call needs no serialization and no system call.
 const LOCAL_COST_RATIO: f32 = 0.5;
 /// For a segment with more replicas, only the nodes of [`ReplicaRouter::mark_preferred_nodes`] are compared.
@@ -51,6 +55,14 @@ pub enum RoutingGoal {
 /// A node that has lost the store answers pings, but can load no page, so it is called last.
 pub fn get_replica_health(cluster: &Cluster, member: &Member) -> Health {
     if cluster.is_disconnected(member) { Health::Suspected } else { cluster.get_health(member) }
+}
+
+/// Returns the cost of a remote node with `relative_load` times its share of the work, and with the average `latency`.
+fn compute_load_cost(relative_load: f32, latency: Duration, median_latency: Option<Duration>) -> f32 {
+    let slow_latency = median_latency.map(|median| MIN_SLOW_LATENCY.max(median * SLOW_LATENCY_RATIO));
+    let load = relative_load * slow_latency.map_or(1.0, |bound| latency.div_duration_f32(bound).max(1.0));
+    load.max(1.0).powi(LOAD_COST_EXPONENT)
+        * (load / OVERLOAD_RATIO).clamp(1.0, MAX_OVERLOAD).powi(OVERLOAD_COST_EXPONENT)
 }
 
 /// The nodes that earlier attempts at the same segments have ruled out.
@@ -90,6 +102,8 @@ pub struct ReplicaRouter<'a, 'b> {
     exclusions: &'b Exclusions,
     /// Nodes in this or a worse state are avoided.
     avoided_health: Health,
+    /// That of all recent calls.
+    median_latency: Option<Duration>,
     now: Instant,
     nodes: Vec<Node<'a>>,
     node_indexes: FxHashMap<NodeId, usize>,
@@ -102,6 +116,7 @@ impl<'a, 'b> ReplicaRouter<'a, 'b> {
         routes: &'a Routes,
         exclusions: &'b Exclusions,
         avoided_health: Health,
+        median_latency: Option<Duration>,
     ) -> Self {
         let (nodes, node_indexes) =
             (Vec::with_capacity(16), FxHashMap::with_capacity_and_hasher(16, Default::default()));
@@ -111,6 +126,7 @@ impl<'a, 'b> ReplicaRouter<'a, 'b> {
             routes,
             exclusions,
             avoided_health,
+            median_latency,
             now: Instant::now(),
             nodes,
             node_indexes,
@@ -361,8 +377,7 @@ impl<'a, 'b> ReplicaRouter<'a, 'b> {
                 LOCAL_COST_RATIO
             } else {
                 let relative_load = self.routes.serving.fleet.compute_relative_load(owner);
-                relative_load.max(1.0).powi(LOAD_COST_EXPONENT)
-                    * (relative_load / OVERLOAD_RATIO).clamp(1.0, MAX_OVERLOAD).powi(OVERLOAD_COST_EXPONENT)
+                compute_load_cost(relative_load, latency, self.median_latency)
             };
             let cost = base_cost
                 + latency.div_duration_f32(COST_DOUBLING_LATENCY)
@@ -372,5 +387,24 @@ impl<'a, 'b> ReplicaRouter<'a, 'b> {
             self.nodes.push(Node { owner, health, is_failed, has_recent_miss, cost });
             self.nodes.len() - 1
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_replica_of_a_hot_segment_costs_more_than_one_with_twice_its_load() {
+        let [fast_latency, slow_latency] = [2, 100].map(Duration::from_millis);
+        let compute_costs = |median_latency| {
+            [(2.0, slow_latency), (4.0, fast_latency)]
+                .map(|(load, latency)| compute_load_cost(load, latency, Some(median_latency)))
+        };
+        let [slow_cost, fast_cost] = compute_costs(fast_latency);
+        assert!(slow_cost > fast_cost);
+        // While all nodes have a queue, their latencies vary at random.
+        let [slow_cost, fast_cost] = compute_costs(slow_latency / 2);
+        assert!(slow_cost < fast_cost);
     }
 }

@@ -193,8 +193,7 @@ impl SegmentServer {
                 && inputs.len().saturating_mul(context.operation.estimate_task_cost())
                     <= self.config.max_inline_task_count;
             let operation = &context.operation;
-            // Only without a filter is the number of tasks a bound on their time.
-            let is_measured = operation.get_filter().is_some() || operation.is_long();
+            let is_measured = !operation.has_bounded_tasks();
             // A short scan takes less time than a handoff to another thread and back.
             let is_inline = is_short && (!is_measured || self.scheduler.has_inline_time());
             if is_inline
@@ -361,7 +360,7 @@ impl SegmentServer {
             let extents = if operation.has_costly_page_list(stage, data) {
                 let operation = operation.clone();
                 let data = data.clone();
-                self.environment.compute(move || operation.list_pages(stage, &data)).await?
+                self.environment.compute_sequential(move || operation.list_pages(stage, &data)).await?
             } else {
                 operation.list_pages(stage, data)?
             };

@@ -70,6 +70,11 @@ pub trait SegmentOperation: PageLister + Serialize + DeserializeOwned + Send + S
         1
     }
 
+    /// Whether the number of its tasks is a bound on their time.
+    fn has_bounded_tasks(&self) -> bool {
+        self.get_filter().is_none() && !self.is_long()
+    }
+
     /// Whether its tasks are so expensive that those of ordinary queries must not queue behind them.
     fn is_heavy(&self) -> bool {
         self.estimate_task_cost() >= MIN_HEAVY_TASK_COST

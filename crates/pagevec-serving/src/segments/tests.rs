@@ -75,6 +75,12 @@ fn slice_part(parts: &BTreeMap<u32, Bytes>, extent: &Extent) -> Bytes {
     parts[&extent.part].slice(extent.offset as usize..(extent.offset + extent.length) as usize)
 }
 
+pub(super) fn decode_first_segment() -> Arc<Segment> {
+    let run_set = create_run_set(0);
+    let page = &run_set.get_segment(run_set.list_segments().next().unwrap()).page;
+    Segment::decode(page, slice_part(&RUNS[0].parts, page)).unwrap().into()
+}
+
 fn create_run_set(run_index: usize) -> Arc<RunSet> {
     Arc::new(RunSet::new(NAMESPACE, vec![RUNS[run_index].state.clone()], Vec::new()))
 }
@@ -729,7 +735,7 @@ async fn segments_with_a_replica_on_every_node_take_one_call() {
     // The failures exhaust the preferred nodes, and then all others.
     for failed_count in 0..nodes.len() {
         let router =
-            routing::ReplicaRouter::new(cluster, run_set, &routes, &exclusions, Health::Unresponsive);
+            routing::ReplicaRouter::new(cluster, run_set, &routes, &exclusions, Health::Unresponsive, None);
         let groups = router.route(run_set.list_segments(), routing::RoutingGoal::FewCalls).unwrap();
         assert_eq!((groups.len(), cluster.is_local(&groups[0].owner.member)), (1, failed_count == 0));
         assert!(!exclusions.failed.contains(&groups[0].owner.member.id));
@@ -749,7 +755,8 @@ async fn owners_of_a_popular_segment_get_fewer_other_tasks() {
     for index in 0..QUERY_COUNT {
         // One segment gets a fifth of the tasks, which is exactly the share of its two owners.
         let address = addresses[if index % 5 == 0 { 0 } else { index / 5 % addresses.len() }];
-        let router = routing::ReplicaRouter::new(&cluster, &run_set, &routes, &exclusions, Health::Suspected);
+        let router =
+            routing::ReplicaRouter::new(&cluster, &run_set, &routes, &exclusions, Health::Suspected, None);
         let groups = router.route([address].into_iter(), routing::RoutingGoal::FewCalls).unwrap();
         *task_counts.entry(groups[0].owner.member.id).or_default() += 1;
     }

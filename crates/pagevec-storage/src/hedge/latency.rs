@@ -24,6 +24,7 @@ pub struct LatencyTracker {
     samples: Vec<Duration>,
     sample_count: usize,
     quantile_latency: Option<Duration>,
+    median_latency: Option<Duration>,
 }
 
 impl LatencyTracker {
@@ -31,6 +32,11 @@ impl LatencyTracker {
         self.quantile_latency.map_or(policy.initial_delay, |latency| {
             latency.mul_f64(policy.latency_multiplier).max(policy.min_delay)
         })
+    }
+
+    /// Returns `None` until there are enough samples.
+    pub fn get_median_latency(&self) -> Option<Duration> {
+        self.median_latency
     }
 
     /// Adds the latency of a successful request.
@@ -43,7 +49,9 @@ impl LatencyTracker {
         if self.sample_count.is_multiple_of(SAMPLES_PER_UPDATE) {
             let mut samples = self.samples.clone();
             let index = (samples.len() as f64 * QUANTILE) as usize;
-            self.quantile_latency = Some(*samples.select_nth_unstable(index).1);
+            let (lower_samples, quantile_latency, _) = samples.select_nth_unstable(index);
+            self.quantile_latency = Some(*quantile_latency);
+            self.median_latency = Some(*lower_samples.select_nth_unstable(self.samples.len() / 2).1);
         }
     }
 }
