@@ -77,7 +77,7 @@ impl MaintenanceJob for FlushJob {
             && (self.started_flushes.iter().any(StartedFlush::prevents_successor)
                 // More flushes would take its turns at the lock, and add runs that need further compactions.
                 || launcher.factory.publisher.is_background_job_publishing()
-                || services.flush_policy.classify_log(&log[first_entry_index..]) != LogSize::Large)
+                || services.flush_policy.classify_range(&log[first_entry_index..], plan.is_searched) != LogSize::Large)
         {
             return;
         }

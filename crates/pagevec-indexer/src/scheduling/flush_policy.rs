@@ -29,7 +29,7 @@ pub enum LogSize {
     /// Cheaper to search than to index.
     Small,
     Medium,
-    /// Approaches the size at which writes are refused.
+    /// Approaches the size at which writes are refused, or slows the searches that scan it.
     Large,
 }
 
@@ -39,6 +39,8 @@ pub struct FlushPlan {
     pub start_time: Instant,
     /// Whether the log waits for longer than the flush interval, and needs no leader meanwhile.
     pub is_deferred: bool,
+    /// Whether a query node has requested the flush, as its searches do.
+    pub is_searched: bool,
 }
 
 /// What an indexer knows about the log of one namespace, across terms.
@@ -75,8 +77,12 @@ impl FlushPolicy {
         first_entry.take_if(|(id, _)| *id != first.id);
         let arrival_time = first_entry.get_or_insert((first.id, now)).1;
         let start_time = arrival_time + self.config.get_flush_interval();
-        let mut plan = FlushPlan { log_size: self.classify_log(&head.log), start_time, is_deferred: false };
-        if self.is_flush_urgent(head) {
+        // A grant of the budget has the version of the first entry, and a request that of the head.
+        let is_searched = self.config.flush_interval.is_none()
+            && first.version < state.requested_version.load(Ordering::SeqCst);
+        let log_size = self.classify_range(&head.log, is_searched);
+        let mut plan = FlushPlan { log_size, start_time, is_deferred: false, is_searched };
+        if log_size == LogSize::Large || self.is_flush_urgent(head) {
             plan.start_time = now;
         } else if self.config.flush_interval.is_none() {
             // Both clocks count, so that neither a restart nor a fast committer clock postpones an erasure.
@@ -123,6 +129,16 @@ impl FlushPolicy {
         // Without a pending flush the scheduler would end the upload job of a bulk load.
         let is_bulk_load = head.find_newest_upload_job().is_some();
         self.config.flush_interval.is_none() && !has_import && !is_bulk_load && !self.is_flush_urgent(head)
+    }
+
+    /// Like [`Self::classify_log`], for the consecutive `entries` of a log whose plan has `is_searched`.
+    pub fn classify_range(&self, entries: &[LogEntry], is_searched: bool) -> LogSize {
+        let code_bytes = entries.iter().filter(|entry| entry.row_count > 0).map(|entry| entry.index_length);
+        if is_searched && code_bytes.sum::<u64>() >= self.config.max_searched_log_bytes {
+            LogSize::Large
+        } else {
+            self.classify_log(entries)
+        }
     }
 
     pub fn classify_log(&self, log: &[LogEntry]) -> LogSize {

@@ -129,6 +129,24 @@ fn searches_have_a_small_log_indexed_once_they_cost_as_much() {
 }
 
 #[test]
+fn a_long_log_is_indexed_before_the_flush_interval_only_if_it_is_searched() {
+    for (max_bytes, query_count, expected_entry_count) in [(2000, 64, 0), (2000, 0, 8), (1 << 20, 64, 8)] {
+        let mut topology = create_production_topology();
+        (topology.indexer.max_small_log_bytes, topology.indexer.max_searched_log_bytes) = (0, max_bytes);
+        run_scenario(topology, async |simulation| {
+            let start = tokio::time::Instant::now();
+            for first_id in (0..80).step_by(10) {
+                upsert_rows(&simulation, 0, first_id..first_id + 10).await;
+            }
+            let queries = (0..query_count).map(|_| simulation.query(1, NAME, Query::exact(80)));
+            assert!(join_all(queries).await.iter().all(Result::is_ok));
+            tokio::time::sleep_until(start + Duration::from_secs(14)).await;
+            assert_eq!(simulation.get_head(NAME).log.len(), expected_entry_count);
+        });
+    }
+}
+
+#[test]
 fn an_explicit_flush_interval_applies_to_a_small_log() {
     let mut topology = create_production_topology();
     topology.indexer.flush_interval = Some(Duration::from_secs(50));
