@@ -98,6 +98,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Publishing without stopping flushes](publisher.md)
 - [Measuring outside the publisher's lock](trials.md)
 - [Flushes of consecutive log ranges overlap](flush-pipeline.md)
+- [A searched log is indexed earlier](searched-logs.md)
 - [Announcing a publication to the searches](publication-announcements.md)
 - [Checked manifest edits](manifest-edit.md)
 - [The metadata of 15 billion rows](large-manifests.md)

@@ -36,4 +36,4 @@ that the triangle inequality excludes. It was tested offline: 70,000 of 300,000 
 | 70,000 | 0.00% | 0.99 / 1.00 | 0.98 / 0.99 |
 
 In 768 dimensions the bound excludes nothing. Ranking the blocks works, but it is approximate, and no recall check covers the log. With objects of one request it would lose 9% of the logged neighbors
-of short queries at a fifth of the scan. So it was not built. It needs larger objects, or a calibration like that of the runs.
+of short queries at a fifth of the scan. So it was not built. It needs larger objects, or a calibration like that of the runs. [Earlier flushes](searched-logs.md) have since shortened the log.

@@ -39,6 +39,7 @@ Four simulated nodes at 120 queries/s, with a store latency of 20 to 80 ms. The 
 | 1,100 to 1,300 | 145 | 121 |
 
 The slowest query of these periods fell from 224 ms to 186. In two minutes of steady load, 14 publications repeated 8 searches, of about 85 that overlap them by calculation. The guess had been 2.
+`latency_is_normal_after_a_slow_store_on_every_seed` passes on its 96 seeds, of which about a tenth had failed.
 
 ## Costs and limits
 
