@@ -346,7 +346,20 @@ impl ImportService {
                 reimport_after,
             })
         };
-        self.catalog.commit_client.commit_job_control(name, control.await, identity).await
+        let (control, client) = (control.await, &self.catalog.commit_client);
+        if control.as_ref().is_err_and(|error: &Error| error.code == ErrorCode::JobNotFound)
+            && let Some(identity) = identity.filter(|identity| identity.key_hash.is_some())
+            && let Some(committed) = client.find_earlier_result(name, identity).await?
+        {
+            // Nothing shows whether the import was published before the backup that has been restored since.
+            let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
+            let restore_id = head.restore.map(|progress| progress.id).or(head.finished_restore_id);
+            return match restore_id > Some(committed.version) {
+                true => Err(pagevec_serving::state::create_discarded_write_error(committed.version)),
+                false => Ok(()),
+            };
+        }
+        client.commit_job_control(name, control, identity).await
     }
 
     /// Derives the content of an import from the summaries of its first parts: the digest of each, and that of all.

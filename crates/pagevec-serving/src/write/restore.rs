@@ -127,8 +127,11 @@ impl RestoreChange {
                 let is_ancestor = !history.backup_marks.is_empty()
                     && history.backup_marks.iter().all(|&mark| own_history.has_mark(mark))
                     && !head.skipped_versions.iter().any(|versions| versions.contains(&backup_version));
+                // A later restore has replaced the ranges that the version of the backup had.
+                let has_same_ranges =
+                    head.discarded_versions.iter().all(|versions| versions.end <= backup_version);
                 head.restore_history(history, backup_version);
-                head.discard_versions_after(if is_ancestor { backup_version } else { 0 });
+                head.discard_versions_after(if is_ancestor && has_same_ranges { backup_version } else { 0 });
                 head.restore = None;
                 head.finished_restore_id = Some(restore_id);
                 head.created_at_ms = created_at_ms;

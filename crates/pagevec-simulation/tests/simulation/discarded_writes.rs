@@ -1,6 +1,6 @@
 //! Idempotency keys and confirmations of imports whose effect a restore or a cancellation has undone.
 
-use pagevec_node::{CommitImportRequest, ErrorCode, Node, WriteIdentity};
+use pagevec_node::{CommitImportRequest, ErrorCode, NamespaceHistory, Node, RestoreChange, WriteIdentity};
 use pagevec_simulation::{Backup, Topology, run_scenario};
 
 use super::import_order::upload_import;
@@ -52,6 +52,35 @@ fn a_key_of_a_deleted_namespace_is_refused_after_the_restore_of_a_backup() {
         let backup = Backup { checksum: 1, version: 1, contents: vec![(SHAPE, rows)] };
         simulation.restore_backup(NAME, &backup, u32::MAX).await.unwrap();
         assert_eq!(delete_keyed_row(&simulation, 0).await.unwrap_err().code, ErrorCode::WriteDiscarded);
+    });
+}
+
+#[test]
+fn a_key_that_only_a_later_snapshot_restore_has_revived_is_refused_after_the_restore_of_a_backup() {
+    run_scenario(Topology::default(), async |simulation| {
+        let rows = simulation.generate_upserts(SHAPE, 0..10).upserts;
+        upsert_rows(&simulation, 0, 0..10).await;
+        simulation.create_snapshot(0, NAME, "before").await.unwrap();
+        let delete_row =
+            async || delete_keyed_row(&simulation, 20).await.map(drop).map_err(|error| error.code);
+        delete_row().await.unwrap();
+        simulation.create_snapshot(0, NAME, "after").await.unwrap();
+        simulation.restore_snapshot(0, NAME, "before").await.unwrap();
+        let record_backup =
+            async |node: Arc<Node>| node.get_retention_service().record_backup(NAME, (1, 1)).await;
+        let version = simulation.call_node(0, record_backup).await.unwrap().version;
+        simulation.restore_snapshot(0, NAME, "after").await.unwrap();
+        for name in ["before", "after"] {
+            simulation.release_snapshot(0, NAME, name).await.unwrap();
+        }
+        simulation.delete_namespace(0, NAME).await.unwrap();
+        let backup = Backup { checksum: 1, version, contents: vec![(SHAPE, rows); 2] };
+        simulation.restore_backup(NAME, &backup, 1).await.unwrap();
+        let restore_id = simulation.get_head(NAME).restore.unwrap().id;
+        let history = NamespaceHistory { backup_marks: vec![(1, 1)], ..Default::default() };
+        let finish = RestoreChange::Finish { restore_id, step_index: 0, created_at_ms: 1, history };
+        simulation.change_restore(NAME, finish).await.unwrap();
+        assert_eq!(delete_row().await, Err(ErrorCode::WriteDiscarded));
     });
 }
 
@@ -116,6 +145,14 @@ fn an_import_that_a_restore_has_undone_is_not_reported_as_done() {
         assert_eq!(commit_import().await, Err(ErrorCode::WriteDiscarded));
         let status = simulation.call_node(1, async move |node| node.get_import(&SCOPE, job_id).await).await;
         assert_eq!(status.unwrap_err().code, ErrorCode::WriteDiscarded);
+        simulation.release_snapshot(0, NAME, "hold").await.unwrap();
+        simulation.delete_namespace(0, NAME).await.unwrap();
+        let contents = vec![(SHAPE, simulation.generate_upserts(SHAPE, 10..11).upserts)];
+        simulation
+            .restore_backup(NAME, &Backup { checksum: 1, version: 1, contents }, u32::MAX)
+            .await
+            .unwrap();
+        assert_eq!(commit_import().await, Err(ErrorCode::WriteDiscarded));
     });
 }
 

@@ -265,7 +265,7 @@ fn import_with_a_slow_rebase_and_pending_ground_truth_is_published_between_conti
 
 #[test]
 fn import_whose_rebase_exceeds_the_longest_preemption_delay_is_published() {
-    check_import_beside_flushes(Duration::from_millis(1200), Duration::from_secs(600));
+    check_import_beside_flushes(Duration::from_millis(1850), Duration::from_secs(600));
 }
 
 fn check_import_beside_flushes(response_delay: Duration, publication_timeout: Duration) {
