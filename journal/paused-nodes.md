@@ -32,3 +32,6 @@ An indexer of a standby makes one LIST in 20 s.
 
 A frozen or cut-off machine looks lost, and the store can apply a request after its sender has given up. A node is also unknown if it has expired before any running node has seen it.
 The listing after an hour covers those, and `upload_that_takes_effect_after_a_purge_stores_no_row` remains an expected failure, with a frozen machine.
+
+A model tester showed that a rolling restart during the pause suffices for that, because the expired nodes are passed on only during a purge. Passing them on when a node joins was not tried.
+It also showed that a silent listener on the port of an expired node blocks all proofs, and once saw a proof during a pause on an overloaded machine. One connection timeout may then have counted as a lost machine.

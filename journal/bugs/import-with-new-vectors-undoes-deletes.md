@@ -10,6 +10,6 @@
 
 **Cost.** An intended update of all vectors needs `--reimport-after` after any write. The digest confirms a guess of all ids of a file, also after a purge. Samples of single ids remain rejected, because they could be enumerated.
 
-**Open.** Other vectors together with an added or removed id evade both.
+**Open.** Other vectors together with an added or removed id evade both. So do row numbers as ids, and a file of one row that is merged into another. Including those in the digests was not tried.
 
 **Tests.** `a_file_with_other_vectors_keeps_a_delete`. `a_file_with_other_vectors_and_a_further_id_keeps_a_delete` is expected to fail.
