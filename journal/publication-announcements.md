@@ -38,7 +38,7 @@ Four simulated nodes at 120 queries/s, with a store latency of 20 to 80 ms. The 
 | 350 to 750 | 117 | 112 |
 | 1,100 to 1,300 | 145 | 121 |
 
-The slowest query of these periods fell from 224 ms to 186. In two minutes of steady load, 14 publications repeated 8 searches, of about 85 that overlap them by calculation. The guess had been 2.
+The slowest query of these periods fell from 224 ms to 186. In two minutes of steady load, 14 publications repeated 8 searches in one build, and 1 in another. When the searches of the latter ignored the announcement, they repeated 123.
 `latency_is_normal_after_a_slow_store_on_every_seed` passes on its 96 seeds, of which about a tenth had failed.
 
 ## Costs and limits
