@@ -44,7 +44,10 @@ whenever the run queue's probe had waited for 1 ms. A wait of 100 ms or a standi
 
 With it and the decisions above, seeds 0, 1, 2 and 4 had 266 to 296 ms. Of eight new seeds, five had 253 to 266 ms. The other three used 48, 50 and 57% of the CPU time, and had 298, 359 and 421 ms, the last with four refusals.
 
-It is not used, because it hides the onset of an overload from the replica's refusals. Beside three slow machines, successes had a p99 of 0.9 to 2.1 s instead of 0.87.
+It is not used, because it delays the refusals of overloaded replicas. Beside three slow machines, successes had a p99 of 0.9 to 2.1 s instead of 0.87. Checking the queue delay after the turn
+instead of before it fixed that (0.79 to 0.82 s), but one of the 31 seeds of `overloaded_replicas_keep_their_latency_on_every_seed` then had a refusal of 1,026 ms. Refusing at the timeout is untried.
+
+Without it, seeds 0 and 1 have 301 and 279 ms, and the new seeds 10, 11, 14 and 15 have 273, 269, 275 and 357 ms. Before all changes, the last two had 292 and 289 ms. So the hedges alone gain no more than the variation.
 
 ## Cancellation
 
@@ -55,4 +58,12 @@ On overloaded links to the store, cancelling reads at 0.75 s too made over 5% of
 ## What remains
 
 A seed whose recall check raises the effort has too little CPU time left: see [the bug](bugs/stalls-cause-refusals-on-forty-nodes.md). The worst second of the other seeds is usually the same one, probably that of a publication.
-The gain of dividing wide subqueries was not measured on real processes.
+
+## Wide subqueries on real processes
+
+4M rows in 251 runs on four nodes of four cores, 100 Zipf queries/s, about 40 tasks per call. One run each on a busy machine, at the same time, with the division and the hedge classes switched off and on. Recall and task counts were equal.
+
+| Class | Mean `subquery` stage, ms | p99 of the query, ms | CPU ms per query |
+|---|---|---|---|
+| Short queries | 6.0 to 4.9 | 105 to 102 | 18.5 to 19.2 |
+| 0.1% filter | 5.5 to 3.9 | 105 to 102 | 16.3 to 16.4 |

@@ -83,9 +83,6 @@ def test_lookups_of_flushed_rows_do_not_throttle_one_prefix(cluster):
 
 
 @pytest.mark.wall_clock
-@pytest.mark.xfail(
-    raises=ProjectedCostRefusedSearches, run=False, strict=False, reason="imports 250,000 rows and takes 90 s"
-)
 def test_cost_of_the_first_segment_does_not_make_an_idle_node_refuse_searches(cluster):
     row_count, long_row_count, generator = 250_000, 700, np.random.default_rng(1)
     nodes = cluster.start_nodes(2, "query")

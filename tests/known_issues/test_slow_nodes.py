@@ -175,7 +175,6 @@ def test_slow_head_reader_does_not_delay_the_other_nodes(cluster):
         )
 
 
-@pytest.mark.xfail(raises=PausedNodeWasExcluded, strict=False)
 def test_periodically_paused_node_is_not_excluded_as_partitioned(cluster):
     nodes, vectors = [], generate_vectors(5000, 16)
     # Staggered starts spread the link probes of the nodes over their period of 5 s.
