@@ -123,6 +123,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Ordinary files that could not be imported](import-formats.md)
 - [Imports that finished with wrong data](input-validation.md)
 - [The machine time of an import](import-time.md)
+- [The idle cores of an import](step-scheduling.md)
 - [Imports are identified by their content](import-receipts.md)
 - [Spaces and number notations in CSV](csv-spaces.md)
 - [Changes between versions, and exports of a filter](changes-between-versions.md)

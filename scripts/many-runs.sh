@@ -4,7 +4,8 @@
 # Usage: scripts/many-runs.sh import INDEX_DIRECTORY [NAME=VALUE...]
 #        scripts/many-runs.sh measure INDEX_DIRECTORY [NAME=VALUE...]
 # `measure` starts a cluster on hard links to the imported objects, so one import serves several builds. Both take the
-# settings of scale.sh, such as ROWS, NODE_BINARY and BASE_PORT, and those below.
+# settings of scale.sh, such as ROWS and NODE_BINARY, and those below. Give both the same ROWS, SEED and BASE_PORT.
+# With WRITE_RATE, give `measure` MAX_RUN_ROWS=2000000, or each flush adds hundreds of runs.
 set -euo pipefail
 
 script=$(dirname "$0")/scale.sh
