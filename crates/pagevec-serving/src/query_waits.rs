@@ -6,6 +6,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+/// A search of this age is cancelled under overload. Its timer waits in the run queue of its coordinator, so the rest of
+/// a second is left for that.
+pub const SHEDDING_AGE: Duration = Duration::from_millis(750);
+
 #[derive(Clone, Copy)]
 pub struct QueryWaits {
     /// Whether it has needed an overloaded replica or a segment of lost nodes, for which many others wait too.
@@ -59,6 +63,11 @@ pub fn track_query<F: Future>(query: F) -> impl Future<Output = F::Output> {
 /// Panics outside of [`track_query`].
 pub fn get_query_waits() -> QueryWaits {
     WAITS.with(|waits| *waits.lock())
+}
+
+/// Returns whether the query has outlived [`SHEDDING_AGE`]. Its refusal would be late, and so is left to its admission.
+pub fn is_query_overdue() -> bool {
+    WAITS.try_with(|waits| waits.lock().compute_latency() >= SHEDDING_AGE).unwrap_or(false)
 }
 
 /// Has no effect outside of [`track_query`], like the following functions.

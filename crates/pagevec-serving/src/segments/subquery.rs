@@ -218,6 +218,8 @@ pub enum MissPolicy {
 pub struct Subquery<O: SegmentOperation> {
     pub namespace: NamespaceKey,
     pub tag: SchedulingTag,
+    /// Whether the owner accepts the subquery despite a standing queue: see `is_query_overdue`.
+    pub is_overdue: bool,
     pub operation: Arc<O>,
     pub runs: Vec<RunDeletes>,
     pub items: Vec<SubqueryItem<O::Task>>,

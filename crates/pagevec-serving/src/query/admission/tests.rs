@@ -324,7 +324,7 @@ async fn slow_searches_before_an_idle_period_do_not_lower_the_limit_after_it() {
 async fn long_scan_defers_shedding_unless_reads_are_waiting() {
     const SCAN_DURATION: Duration = Duration::from_secs(3);
     let cluster = start_clusters(1).await.remove(0);
-    for (has_read_round, expected_age) in [(false, SCAN_DURATION + SHEDDING_AGE), (true, SHEDDING_AGE)] {
+    for (has_read_round, expected_age) in [(false, SCAN_DURATION + SHEDDING_AGE), (true, READ_SHEDDING_AGE)] {
         let query = async move {
             mark_query_sheddable();
             let _round = has_read_round.then(|| time_read_round(|_| false));
