@@ -1235,6 +1235,7 @@ components:
         blocking_snapshots: {type: array, items: {type: string}}
         blocking_export_ids: {type: array, items: {type: integer}}
         blocking_import_ids: {type: array, items: {type: integer}}
+        blocking_nodes: {type: array, items: {type: string}, description: "The paused or superseded nodes for which a pending purge waits. The metadata of a namespace omits it"}
         bucket_retention: {type: [string, "null"], description: "Why the purge has no proof, if the bucket retains deleted objects"}
     Snapshot:
       type: object

@@ -25,7 +25,7 @@ That held for [the own fleet](bugs/upload-after-purge.md) and for [a superseded 
 
 ## Cost
 
-Each listing that an erasure relies on makes one call to every node, and takes 2 s longer if one of the last 256 expired nodes is on a lost machine. A paused process blocks all proofs until it resumes or ends.
+Each listing that an erasure relies on makes one call to every node, and takes 8 s longer if one of the last 256 expired nodes is on a lost machine. A paused process blocks all proofs until it resumes or ends.
 An indexer of a standby makes one LIST in 20 s.
 
 ## What remains
@@ -34,4 +34,5 @@ A frozen or cut-off machine looks lost, and the store can apply a request after 
 The listing after an hour covers those, and `upload_that_takes_effect_after_a_purge_stores_no_row` remains an expected failure, with a frozen machine.
 
 A model tester showed that a rolling restart during the pause suffices for that, because the expired nodes are passed on only during a purge. Passing them on when a node joins was not tried.
-It also showed that a silent listener on the port of an expired node blocks all proofs, and once saw a proof during a pause on an overloaded machine. One connection timeout may then have counted as a lost machine.
+It also showed that a silent listener on the port of an expired node blocks all proofs. Both have expected failures, and `GET /purge` names the node in `blocking_nodes`.
+[One failed probe](bugs/failed-probe-permits-a-proof.md) no longer counts as a lost machine of the own fleet.

@@ -93,7 +93,9 @@ impl LivenessTracker {
         let last_result = self.expired_nodes.get(&id).and_then(|node| node.probe_result);
         let node = self.nodes.remove(&id).or_else(|| self.expired_nodes.remove(&id));
         let mut node = node.expect("a probed node is tracked or expired");
-        if result == ProbeResult::Paused || last_result.is_some_and(|last_result| last_result != result) {
+        if matches!(result, ProbeResult::Paused | ProbeResult::Inconclusive)
+            || last_result.is_some_and(|last_result| last_result != result)
+        {
             node.unchanged_listing_count = 0;
             self.nodes.insert(id, node);
             return Vec::new();

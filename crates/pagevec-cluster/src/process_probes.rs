@@ -3,7 +3,7 @@
 //! The kernel accepts connections for a paused process, and nothing answers their handshake. That needs no cooperation,
 //! so it also holds for the nodes of earlier releases.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +15,11 @@ use crate::fleet::WRITE_COMPLETION_DELAY;
 use crate::{Cluster, Member};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The number of successive probes that must find a machine unreachable, and the delay between them.
+const UNREACHABLE_PROBE_COUNT: usize = 3;
+const PROBE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// `ENFILE` and `EMFILE`, which have no stable [`ErrorKind`].
+const FILE_LIMIT_ERROR_CODES: [i32; 2] = [23, 24];
 /// Each connection to a paused process stays in its listen backlog, so this doubles with every new one.
 const FIRST_RECONNECT_DELAY: Duration = Duration::from_secs(60);
 
@@ -29,6 +34,19 @@ pub enum ProbeResult {
     Paused,
     /// The node answers, or a process whose identity the handshake does not reveal.
     Responsive,
+    /// The local node lacks the descriptors, ports or memory for a connection, so the process may exist.
+    Inconclusive,
+}
+
+fn classify_connect_error(error: &io::Error) -> ProbeResult {
+    match error.kind() {
+        ErrorKind::ConnectionRefused => ProbeResult::Stopped,
+        ErrorKind::AddrNotAvailable | ErrorKind::OutOfMemory => ProbeResult::Inconclusive,
+        _ if error.raw_os_error().is_some_and(|code| FILE_LIMIT_ERROR_CODES.contains(&code)) => {
+            ProbeResult::Inconclusive
+        }
+        _ => ProbeResult::Unreachable,
+    }
 }
 
 impl Cluster {
@@ -56,6 +74,17 @@ impl Cluster {
         ProbeResult::Paused
     }
 
+    /// Like [`Self::probe_process`], but repeats a probe that finds the machine unreachable, which overload can cause.
+    pub async fn probe_process_with_retries(self: &Arc<Self>, member: &Member) -> ProbeResult {
+        for _ in 1..UNREACHABLE_PROBE_COUNT {
+            match self.probe_process(member).await {
+                ProbeResult::Unreachable => sleep(PROBE_RETRY_DELAY).await,
+                result => return result,
+            }
+        }
+        self.probe_process(member).await
+    }
+
     /// Returns the HTTP addresses of the nodes that [`Self::probe_process`] has found paused, and that still are.
     pub fn list_paused_nodes(&self) -> Vec<Arc<str>> {
         self.paused_nodes.lock().values().cloned().collect()
@@ -72,10 +101,8 @@ impl Cluster {
         let stream = match timeout(PROBE_TIMEOUT, self.connector.transport.connect(&member.rpc_address)).await
         {
             Ok(Ok(stream)) => stream,
-            Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => {
-                return Err(ProbeResult::Stopped);
-            }
-            _ => return Err(ProbeResult::Unreachable),
+            Ok(Err(error)) => return Err(classify_connect_error(&error)),
+            Err(_) => return Err(ProbeResult::Unreachable),
         };
         let (connector, id) = (self.connector.clone(), member.id);
         let handshake = async move {
@@ -99,17 +126,30 @@ impl Cluster {
         mut handshake: BoxFuture<'static, ProbeResult>,
     ) {
         let mut reconnect_delay = FIRST_RECONNECT_DELAY;
-        let result = loop {
+        loop {
             if let Ok(result) = timeout(reconnect_delay, handshake).await {
-                break result;
+                // Only an accepted connection that closes shows a proxy. A failed reconnection can be transient.
+                self.unanswered_ids.lock().extend((result == ProbeResult::Unreachable).then_some(member.id));
+                break;
             }
-            match self.start_handshake(&member).await {
-                Ok(next_handshake) => (handshake, reconnect_delay) = (next_handshake, 2 * reconnect_delay),
-                Err(result) => break result,
-            }
-        };
-        self.unanswered_ids.lock().extend((result == ProbeResult::Unreachable).then_some(member.id));
+            let Ok(next_handshake) = self.start_handshake(&member).await else { break };
+            (handshake, reconnect_delay) = (next_handshake, 2 * reconnect_delay);
+        }
         sleep(WRITE_COMPLETION_DELAY).await;
         self.paused_nodes.lock().remove(&member.id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exhaustion_of_local_resources_is_inconclusive() {
+        let file_limit_errors = FILE_LIMIT_ERROR_CODES.map(io::Error::from_raw_os_error);
+        for error in file_limit_errors.into_iter().chain([ErrorKind::AddrNotAvailable.into()]) {
+            assert_eq!(classify_connect_error(&error), ProbeResult::Inconclusive, "{error}");
+        }
+        assert_eq!(classify_connect_error(&ErrorKind::HostUnreachable.into()), ProbeResult::Unreachable);
     }
 }

@@ -118,6 +118,12 @@ impl Simulation {
         self.set_process_state(index, ProcessState::Paused);
     }
 
+    /// Kills node `index`, and accepts connections at its address without a response until the result is dropped.
+    pub fn replace_with_silent_listener(&self, index: usize) -> Arc<dyn pagevec_cluster::Transport> {
+        self.kill_node(index);
+        self.network.bind(&format_address(index))
+    }
+
     /// Continues the tasks of node `index`.
     pub fn resume_node(&self, index: usize) {
         self.set_process_state(index, ProcessState::Running);

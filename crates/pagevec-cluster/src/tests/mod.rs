@@ -358,3 +358,23 @@ async fn a_lost_machine_behind_a_proxy_counts_as_paused_only_once() {
         assert!(node.list_paused_nodes().is_empty());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_timeout_does_not_hide_a_paused_process() {
+    let fixture = Fixture::new();
+    let (node, _listener) = (fixture.start_node("node").await, fixture.network.bind("paused:1"));
+    let member = Member { id: NodeId(1), rpc_address: "paused:1".into(), ..node.get_local_member() };
+    fixture.network.isolate("paused:1");
+    let heal_network = async {
+        sleep(Duration::from_millis(2_500)).await;
+        fixture.network.heal();
+    };
+    let (result, ()) = tokio::join!(node.probe_process_with_retries(&member), heal_network);
+    assert_eq!(result, ProbeResult::Paused, "the first connection has timed out");
+
+    fixture.network.isolate("paused:1");
+    sleep(Duration::from_secs(120)).await;
+    assert_eq!(node.probe_process_with_retries(&member).await, ProbeResult::Unreachable);
+    fixture.network.heal();
+    assert_eq!(node.probe_process(&member).await, ProbeResult::Paused, "a reconnection has timed out");
+}

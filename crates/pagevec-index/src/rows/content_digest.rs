@@ -51,6 +51,13 @@ impl ContentDigest {
         Self(self.0 >> SAMPLE_PREFIX_BITS)
     }
 
+    /// Converts a sum of [`Self::from_ids`] to a sample. It is hashed again, because the difference of two sums can be
+    /// the hash of a single id.
+    pub fn to_id_sample(self) -> Self {
+        let hash = blake3::hash(&self.0.to_le_bytes());
+        Self(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))).to_sample()
+    }
+
     /// Returns whether this is a result of [`Self::to_sample`].
     pub fn is_sample(&self) -> bool {
         self.0.leading_zeros() >= SAMPLE_PREFIX_BITS

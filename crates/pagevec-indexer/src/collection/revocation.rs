@@ -70,11 +70,11 @@ impl StopRevokedJobs {
             if let Ok(absent_nodes) = cluster.call(node, self.clone(), timeout).await {
                 return Some(absent_nodes);
             }
-            let probe_result = cluster.probe_process(node).await;
+            let probe_result = cluster.probe_process_with_retries(node).await;
             let is_member = cluster.get_members().iter().any(|member| member.id == node.id);
             let has_timed_out = Instant::now() >= deadline;
             match probe_result {
-                ProbeResult::Paused => return None,
+                ProbeResult::Paused | ProbeResult::Inconclusive => return None,
                 ProbeResult::Responsive if is_member && has_timed_out => return None,
                 // A node that has resumed becomes a member with its next heartbeat.
                 ProbeResult::Responsive if !has_timed_out => {}

@@ -91,3 +91,42 @@ fn purge_waits_for_the_slow_upload_of_a_cancelled_import() {
         assert!(proof_time > upload_end_time, "the proof has preceded the end of the upload");
     });
 }
+
+#[test]
+#[should_panic(expected = "the proof has preceded the end of the pause")]
+fn purge_waits_for_a_paused_node_after_a_rolling_restart() {
+    run_scenario(Topology::default(), async |simulation| {
+        let upload = simulation.intercept(|node, access, key| {
+            INDEXERS.contains(&node) && access == Access::Put && is_data_key(key)
+        });
+        simulation.write(0, NAME, SHAPE, generate_marker_rows(&simulation, 0..40, 7..8)).await.unwrap();
+        let upload = upload.await;
+        simulation.pause_node(upload.node);
+        for index in QUERY_NODES.chain(INDEXERS).filter(|&index| index != upload.node) {
+            sleep(Duration::from_secs(60)).await;
+            simulation.restart_node(index);
+        }
+        sleep(Duration::from_secs(60)).await;
+        simulation.write(0, NAME, SHAPE, Write::from_deletes([7])).await.unwrap();
+        let version = simulation.purge_namespace(0, NAME).await.unwrap();
+        sleep(Duration::from_secs(600)).await;
+        let erased_version = simulation.get_head(NAME).purge.proof.erased_through_version;
+        assert!(erased_version < version, "the proof has preceded the end of the pause");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the silent listener blocks the proof")]
+fn purge_ignores_a_silent_listener_at_the_address_of_an_expired_node() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..40).await;
+        simulation.pause_node(INDEXERS.start);
+        sleep(Duration::from_secs(60)).await;
+        let _listener = simulation.replace_with_silent_listener(INDEXERS.start);
+        simulation.write(0, NAME, SHAPE, Write::from_deletes([7])).await.unwrap();
+        let version = simulation.purge_namespace(0, NAME).await.unwrap();
+        sleep(Duration::from_secs(600)).await;
+        let erased_version = simulation.get_head(NAME).purge.proof.erased_through_version;
+        assert!(erased_version >= version, "the silent listener blocks the proof");
+    });
+}

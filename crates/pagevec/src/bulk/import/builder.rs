@@ -35,7 +35,7 @@ pub struct Part {
     pub row_digests: Vec<ContentDigest>,
     /// Empty unless the ids are row numbers, which change with the order of the files and with `--first-id`.
     pub vector_digest: ContentDigest,
-    /// Empty if the ids are row numbers.
+    /// Empty if the ids are row numbers without `--first-id`, whose conflicts the indexer refuses.
     pub id_digest: ContentDigest,
 }
 
@@ -181,7 +181,8 @@ impl PartBuilder {
         let row_count = rows.len();
         let row_digests = ContentDigest::hash_each_row(&rows).collect();
         let vector_digest = if has_ids { ContentDigest::EMPTY } else { ContentDigest::from_vectors(&rows) };
-        let id_digest = if has_ids { ContentDigest::from_ids(&rows) } else { ContentDigest::EMPTY };
+        let has_explicit_ids = has_ids || self.options.first_id.is_some();
+        let id_digest = if has_explicit_ids { ContentDigest::from_ids(&rows) } else { ContentDigest::EMPTY };
         if types.id_type.or(self.schema.as_ref().map(|schema| schema.id_type)) == Some(IdType::Uuid) {
             parse_uuids(&mut rows.ids);
         }

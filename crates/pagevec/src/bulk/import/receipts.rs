@@ -71,7 +71,10 @@ impl InputDigests {
         digests.extend([all_rows, all_vectors]);
         // These recognize other vectors for the same ids. The digest of a single id would keep it beyond a purge.
         let id_digests = self.files.iter().filter(|file| file.samples.len() > 1).map(|file| file.ids);
-        digests.extend(id_digests.clone().chain([id_digests.sum()]).map(ContentDigest::to_sample));
+        let has_several_rows = self.files.iter().map(|file| file.samples.len()).sum::<usize>() > 1;
+        let all_ids = has_several_rows.then(|| self.files.iter().map(|file| file.ids).sum());
+        let id_digests = id_digests.chain(all_ids).filter(|&digest| digest != ContentDigest::EMPTY);
+        digests.extend(id_digests.map(ContentDigest::to_id_sample));
         digests.remove(&ContentDigest::EMPTY);
         digests
     }

@@ -165,7 +165,10 @@ pub async fn get_purge_status(
     State(state): State<ApiState>,
     Authorized(scope): Authorized,
 ) -> Result<Json<JsonValue>, ApiError> {
-    Ok(Json(describe_purge(
-        state.node.get_retention_service().get_purge_status(scope.get_namespace()).await?,
-    )))
+    let status = state.node.get_retention_service().get_purge_status(scope.get_namespace()).await?;
+    let is_pending = status.erased_through_version < status.requested_version;
+    let blocking_nodes = if is_pending { state.node.list_foreign_writers().await } else { Vec::new() };
+    let mut description = describe_purge(status);
+    description["blocking_nodes"] = json!(blocking_nodes);
+    Ok(Json(description))
 }

@@ -291,6 +291,22 @@ async fn a_file_with_other_vectors_keeps_a_delete() {
 }
 
 #[tokio::test]
+async fn the_same_ids_keep_a_delete_as_row_numbers_or_beside_a_file_of_one_row() {
+    for first_import in [&["a.csv", "b.csv"][..], &["first.fvecs", "--first-id=1"]] {
+        let setup = Setup::start_node().await;
+        for (name, components) in [("first.fvecs", [1f32, 2.0, 3.0]), ("second.fvecs", [5.0, 6.0, 7.0])] {
+            let rows = components.map(|component| [1u32.to_le_bytes(), component.to_le_bytes()].concat());
+            std::fs::write(setup.directory.path().join(name), rows.concat()).unwrap();
+        }
+        setup.write_file("second.csv", "id,vector\n1,[5]\n2,[6]\n3,[7]\n");
+        setup.import_files(first_import).await;
+        setup.delete_row(1).await;
+        setup.expect_refusal(&["second.csv"]).await;
+        setup.expect_refusal(&["second.fvecs", "--first-id=1"]).await;
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "the deleted row is back")]
 async fn a_file_with_other_vectors_and_a_further_id_keeps_a_delete() {
     let setup = Setup::start_node().await;
@@ -298,5 +314,17 @@ async fn a_file_with_other_vectors_and_a_further_id_keeps_a_delete() {
     setup.delete_row(1).await;
     setup.write_file("a.csv", "id,vector\n1,[5]\n2,[6]\n9,[7]\n");
     setup.create_import(&["a.csv"]).output().await.unwrap();
+    assert_eq!(count_rows(&setup.node.api).await, 1, "the deleted row is back");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the deleted row is back")]
+async fn a_file_with_the_ids_of_implicit_row_numbers_keeps_a_delete() {
+    let setup = Setup::start_node().await;
+    setup.write_file("first.jsonl", "{\"vector\": [1]}\n{\"vector\": [2]}\n");
+    setup.import_files(&["first.jsonl"]).await;
+    setup.delete_row(1).await;
+    setup.write_file("second.csv", "id,vector\n0,[5]\n1,[6]\n");
+    setup.create_import(&["second.csv"]).output().await.unwrap();
     assert_eq!(count_rows(&setup.node.api).await, 1, "the deleted row is back");
 }
