@@ -6,14 +6,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A search of this age is cancelled under overload. Its timer waits in the run queue of its coordinator, so the rest of
-/// a second is left for that.
-pub const SHEDDING_AGE: Duration = Duration::from_millis(750);
-
 #[derive(Clone, Copy)]
 pub struct QueryWaits {
     /// Whether it has needed an overloaded replica or a segment of lost nodes, for which many others wait too.
     pub is_sheddable: bool,
+    /// Whether its admission has decided, under overload, to let it finish.
+    is_spared: bool,
     pub longest_read_round: Option<Duration>,
     /// Whether most prefixes of the store were timely during the longest read round.
     pub has_timely_store: bool,
@@ -50,6 +48,7 @@ tokio::task_local! {
 pub fn track_query<F: Future>(query: F) -> impl Future<Output = F::Output> {
     let waits = QueryWaits {
         is_sheddable: false,
+        is_spared: false,
         longest_read_round: None,
         has_timely_store: false,
         read_round_count: 0,
@@ -65,14 +64,17 @@ pub fn get_query_waits() -> QueryWaits {
     WAITS.with(|waits| *waits.lock())
 }
 
-/// Returns whether the query has outlived [`SHEDDING_AGE`]. Its refusal would be late, and so is left to its admission.
-pub fn is_query_overdue() -> bool {
-    WAITS.try_with(|waits| waits.lock().compute_latency() >= SHEDDING_AGE).unwrap_or(false)
+pub fn is_query_spared() -> bool {
+    WAITS.try_with(|waits| waits.lock().is_spared).unwrap_or(false)
 }
 
 /// Has no effect outside of [`track_query`], like the following functions.
 pub fn mark_query_sheddable() {
     _ = WAITS.try_with(|waits| waits.lock().is_sheddable = true);
+}
+
+pub fn mark_query_spared() {
+    _ = WAITS.try_with(|waits| waits.lock().is_spared = true);
 }
 
 /// Applies `begin` now, and `end` when the result is dropped.

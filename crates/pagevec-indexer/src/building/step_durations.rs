@@ -7,7 +7,7 @@ const SAMPLE_COUNT: usize = 32;
 /// A step is overdue after this multiple of its expected duration.
 const OVERDUE_FACTOR: f64 = 2.0;
 /// Shorter steps vary with the latency of a few store requests, and not with their worker.
-const MIN_OVERDUE_DELAY: Duration = Duration::from_secs(5);
+pub const MIN_OVERDUE_DELAY: Duration = Duration::from_secs(5);
 
 struct Sample {
     input_bytes: u64,
@@ -31,7 +31,11 @@ impl StepDurations {
         let predict_seconds = |sample: &Sample| {
             sample.duration.as_secs_f64() * (input_bytes as f64 / sample.input_bytes.max(1) as f64).max(1.0)
         };
-        let mut predictions: Vec<_> = self.0.get(method)?.iter().map(predict_seconds).collect();
+        // For the same reason, a much smaller sample predicts far too much.
+        let samples = self.0.get(method)?;
+        let min_bytes = samples.iter().map(|sample| sample.input_bytes).max()?.min(input_bytes) / 2;
+        let similar_samples = samples.iter().filter(|sample| sample.input_bytes >= min_bytes);
+        let mut predictions: Vec<_> = similar_samples.map(predict_seconds).collect();
         predictions.sort_by(f64::total_cmp);
         let seconds = OVERDUE_FACTOR * predictions[predictions.len() / 2];
         Duration::try_from_secs_f64(seconds).ok().map(|delay| delay.max(MIN_OVERDUE_DELAY))

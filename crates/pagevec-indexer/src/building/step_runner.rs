@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::building::artifact_ids::IdAllocator;
 use crate::building::checkpoints::Checkpoints;
+use crate::building::step_durations::MIN_OVERDUE_DELAY;
 use crate::building::worker::{Step, StepHeader};
 use crate::building::worker_pool::{MEMBERSHIP_POLL_INTERVAL, WorkerPool, WorkerSlot};
 use crate::scheduling::retry::retry_transient;
@@ -149,7 +150,10 @@ impl StepRunner {
         loop {
             sleep(MEMBERSHIP_POLL_INTERVAL).await;
             let delay = self.pool.durations.lock().compute_overdue_delay(method, input_bytes);
-            if delay.is_some_and(|delay| start_time.elapsed() > delay)
+            // Writes wait for an urgent step, so the first of its kind has a limit too.
+            if delay
+                .or(self.is_urgent().then_some(MIN_OVERDUE_DELAY))
+                .is_some_and(|delay| start_time.elapsed() > delay)
                 && !self.pool.list_usable_workers(excluded_ids).is_empty()
             {
                 return;

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 
 use self::latency_trend::{LatencyTrend, MAX_QUEUED_LATENCY};
-use crate::query_waits::{SHEDDING_AGE, get_query_waits, track_query};
+use crate::query_waits::{get_query_waits, mark_query_spared, track_query};
 use crate::run_queue::RunQueueMonitor;
 use crate::scope::TenantId;
 
@@ -43,7 +43,10 @@ const SMALL_CLUSTER_MIN_LIMIT: usize = 32;
 const MIN_QUEUED_QUERY_COUNT: usize = 6;
 /// The tasks per worker thread in the runtime's global queue that count as a backlog.
 const BACKLOG_TASKS_PER_THREAD: usize = 128;
-/// Like [`SHEDDING_AGE`], for a search that waits for its reads, which are its last step.
+/// A search of this age is cancelled under overload. Its timer waits in the run queue of its coordinator, so the rest of
+/// a second is left for that.
+const SHEDDING_AGE: Duration = Duration::from_millis(750);
+/// The same for a search that waits for its reads, which are its last step.
 const READ_SHEDDING_AGE: Duration = Duration::from_millis(900);
 const SHEDDING_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -150,6 +153,7 @@ impl QueryPermit {
                     break "runs on an overloaded node";
                 } else if is_overloaded {
                     // The decision under overload is final, since a later one would delay the refusal.
+                    mark_query_spared();
                     return std::future::pending().await;
                 }
             }

@@ -40,7 +40,7 @@ use super::subquery::{
 use super::traffic::{CODES_PER_TASK, TrafficSampler};
 use crate::memory_pool::MemoryClass;
 use crate::query_costs::{SchedulingTag, begin_fan_out, record_subquery};
-use crate::query_waits::{is_query_overdue, mark_query_sheddable, time_long_scan};
+use crate::query_waits::{is_query_spared, mark_query_sheddable, time_long_scan};
 
 const SELECT_PART_CONCURRENCY: usize = 32;
 const SHORT_CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -321,7 +321,7 @@ impl<O: SegmentOperation> Scatter<'_, O> {
         };
         let repeat_elsewhere =
             |is_hedge| self.dispatch(group.iter().map(|&(item, _)| item).collect(), exclude_owner(is_hedge));
-        let (mut incomplete_result, was_overdue) = (None, is_query_overdue());
+        let (mut incomplete_result, was_spared) = (None, is_query_spared());
         let call = self.call(owner, &group, !exclusions.failed.is_empty()).map(|result| match result {
             Ok((outputs, missed)) if missed.is_empty() => Some(outputs),
             result => {
@@ -349,8 +349,8 @@ impl<O: SegmentOperation> Scatter<'_, O> {
                 metrics::counter!("pagevec_subquery_failovers_total").increment(1);
                 repeat_elsewhere(false).await
             }
-            // The owner did not know that the query has become overdue.
-            Err(error) if error.code == ErrorCode::Overloaded && !was_overdue && is_query_overdue() => {
+            // The owner did not know that the query has been spared.
+            Err(error) if error.code == ErrorCode::Overloaded && !was_spared && is_query_spared() => {
                 self.dispatch(group.iter().map(|&(item, _)| item).collect(), exclusions.clone()).await
             }
             Err(error) if error.code == ErrorCode::Overloaded => {
@@ -544,11 +544,11 @@ impl<O: SegmentOperation> Scatter<'_, O> {
             }
         });
         let (namespace, operation) = (self.run_set.namespace.clone(), self.operation.clone());
-        let is_overdue = is_query_overdue();
+        let is_spared = is_query_spared();
         Subquery {
             namespace,
             tag: self.tag,
-            is_overdue,
+            is_spared,
             operation,
             runs: runs.collect(),
             items: items.collect(),

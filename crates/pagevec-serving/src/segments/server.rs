@@ -112,7 +112,7 @@ impl SegmentServer {
 
     async fn handle_subquery<O: SegmentOperation>(
         self: Arc<Self>,
-        Subquery { namespace, tag, is_overdue, operation, runs, items }: Subquery<O>,
+        Subquery { namespace, tag, is_spared, operation, runs, items }: Subquery<O>,
     ) -> Result<SubqueryReply<O::Output>> {
         self.segment_cache.observe_runs(&namespace, items.iter().map(|item| item.page.extent.artifact_id));
         self.served_call_counter.increment(1);
@@ -201,7 +201,7 @@ impl SegmentServer {
                     || operation.is_long()
                     || operation.is_background()
                     || tag.is_backlogged
-                    || is_overdue)
+                    || is_spared)
             {
                 self.check_queue_delay()?;
             }

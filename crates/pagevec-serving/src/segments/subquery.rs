@@ -218,8 +218,8 @@ pub enum MissPolicy {
 pub struct Subquery<O: SegmentOperation> {
     pub namespace: NamespaceKey,
     pub tag: SchedulingTag,
-    /// Whether the owner accepts the subquery despite a standing queue: see `is_query_overdue`.
-    pub is_overdue: bool,
+    /// Whether the admission has spared the query. The owner then accepts it despite a standing queue.
+    pub is_spared: bool,
     pub operation: Arc<O>,
     pub runs: Vec<RunDeletes>,
     pub items: Vec<SubqueryItem<O::Task>>,

@@ -108,6 +108,22 @@ async fn an_overdue_step_is_repeated_and_its_worker_is_chosen_last() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_first_urgent_step_of_its_kind_is_repeated() {
+    let fleet = Fleet::start(2, StepMode::Urgent).await;
+    *fleet.workers[1].slowdown.lock() = 50;
+    assert_eq!(fleet.run_step::<false>(2).await, (0, 6 + 2));
+}
+
+#[test]
+fn small_samples_do_not_predict_a_step_that_has_similar_ones() {
+    let mut durations = crate::building::step_durations::StepDurations::default();
+    (0..5).for_each(|_| durations.record_step("build", 10, Duration::from_secs(1)));
+    assert_eq!(durations.compute_overdue_delay("build", 1000), Some(Duration::from_secs(200)));
+    durations.record_step("build", 500, Duration::from_secs(3));
+    assert_eq!(durations.compute_overdue_delay("build", 1000), Some(Duration::from_secs(12)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn workers_of_equal_speed_repeat_no_step_of_any_size() {
     let fleet = Fleet::start(4, StepMode::Background).await;
     let sizes = [1, 300, 2, 40, 1000, 7, 7, 90, 3, 500, 1, 20];
