@@ -202,6 +202,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [A billion rows under writes](live-fleet.md)
 - [Rehearsing four billion rows](fleet-rehearsal.md)
 - [Four billion rows](four-billion-rows.md)
+- [Where the time goes](where-time-goes.md)
 
 ## Unmerged changes
 

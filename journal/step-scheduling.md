@@ -38,6 +38,6 @@ That is a quarter less time, **with one very slow host**. Four billion rows have
 
 ## What stands in the way
 
-The indexers and the store were busy for only half of the machine time here, up from 38%. A worker has two slots, and each step reads, computes and writes in turn.
+The indexers and the store were busy for only half of the machine time here, up from 40%. A worker has two slots, and each step reads, computes and writes in turn.
 More slots need memory that a run of a million rows, at 5.6 GB, does not leave. Training the root's splitter and the basis is serial.
 A host at half speed gains nothing from a repetition, which starts when its step is about to end.
