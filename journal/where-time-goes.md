@@ -62,8 +62,8 @@ The router's gains need thousands of runs. In [its model](router-cpu.md), the co
 | Upload | 12, of which 6 are the tail | 157; 196; 210 | 131 | 83 |
 | Partitioning and builds | 33, of which 4 are the tail | 830; 861; 875 | 356, with the next row | 290 |
 | Loading and the recall check | 10.5 | 956 | | |
-| **All; the limit** | **56; 18** | **956; 368** | **494; 161** | **372; 155** |
-| Machine time | 32% indexers, 9% store, 46% idle | Builds: 54% indexers, 12% store, 27% idle, 5% stolen | 33% indexers, 7% store | 42% indexers, 10% store |
+| **All; the limit** | **56; 18** | **956; 368** | **494; 161** | **372; 153** |
+| Machine time | 32% indexers, 9% store, 46% idle | Builds: 54% indexers, 12% store, 27% idle, 5% stolen | 33% indexers, 7% store | 41% indexers, 10% store |
 | The last were last because of | Equal shares on unequal hosts; probably second passes | Equal shares; the last builds | One slowed host | Not examined |
 
 [step-scheduling.md](step-scheduling.md) has the 16M runs.

@@ -93,7 +93,7 @@ impl Fleet {
 async fn an_overdue_step_is_repeated_and_its_worker_is_chosen_last() {
     for mode in [StepMode::Background, StepMode::Urgent] {
         let fleet = Fleet::start(2, mode).await;
-        assert_eq!(fleet.run_step::<true>(10).await, (1, 10));
+        assert_eq!(fleet.run_step::<true>(4).await, (1, 4));
         *fleet.workers[1].slowdown.lock() = 50;
 
         assert_eq!(fleet.run_step::<true>(10).await, (0, 21 + 10));
