@@ -51,6 +51,11 @@ The short queries needed 14 of the 16 cores, so both builds refused some: 43, 0 
 
 The bulk load scans 1.29 times the usual codes here (1.38 in one run), down from 1.66, and [1.37 times on 4 million rows](searched-logs.md). The more frequent flushes cost the query nodes more than the scans save.
 
+On the headline benchmark of a million rows, `73e9c9f8` took 4.05 ms (4.00 to 4.41) against 4.12 (3.96 to 4.30) for `56aeb7e0`, in three alternating runs. In an earlier comparison, the fixes between them had cost 7.6%.
+
+On 400,000 real rows in about 1,000 runs, a filter that excludes the query's topics and keeps 20% of the rest lost 0.0033 and 0.004 of recall on two indexes with 300 queries each.
+With 1,000 queries on a third it lost 0.0008 without one topic, and 0.0023 without five. The change that causes it is unknown.
+
 The router's gains need thousands of runs. In [its model](router-cpu.md), the coordinator's p99 fell from 36 to 6 ms for plain searches, from about 95 to 9 for short ones, and from about 70 to 20 with a filter.
 
 ## The import
