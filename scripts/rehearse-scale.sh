@@ -34,7 +34,7 @@ trap 'run_step stop; rm -r "$directory"' EXIT
 
 printf '%s store indexer query client\n' "${hosts[@]:0:2}" >"$directory/hosts"
 printf '%s store indexer query\n%s standby query\n%s indexer query\n' "${hosts[@]:2}" >>"$directory/hosts"
-settings=(LISTEN_ADDRESS={} BASE_PORT=13900 OUTPUT_DIRECTORY=target/scale/{} ROWS=200000 SEED=5 BYTES_PER_ROW=4000
+settings=(LISTEN_ADDRESS={} BASE_PORT=13900 OUTPUT_DIRECTORY=target/scale/{} ROWS=200000 ADDED_ROWS=2000 SEED=5 BYTES_PER_ROW=4000
     TRUTH_QUERY_COUNT=300 START_DELAY_SECONDS=4 WARM_UP_SECONDS=1 PAGEVEC_API_KEY=rehearsal-key-0123456789 "$@")
 run_step init "$directory/hosts" {} "${settings[@]}"
 run_step check-steal 0.2 100
@@ -60,6 +60,9 @@ classes=short,id-50,date-1,matter-0.1,matter-0.0001
 run_step sweep-classes classes 3 $classes 50
 run_step wait
 run_step report-sweep classes $classes 300
+run_step delete-rows deletion 5 50 350 matter-1
+run_step wait
+run_step report deletion
 run_step load bulk 5 50 7000
 run_step wait
 run_step report bulk

@@ -32,7 +32,7 @@ source "$directory/settings"
 : "${ROWS:?set ROWS to the number of generated rows}" "${PAGEVEC_API_KEY:?set a bearer key}"
 : "${NAMESPACE:=bench}" "${BYTES_PER_ROW:=640}" "${OUTPUT_DIRECTORY:=$directory/output}"
 : "${TRUTH_QUERY_COUNT:=600}" "${CLASS_TRUTH_QUERY_COUNT:=100}" "${TRUTH_NEIGHBOR_COUNT:=40}"
-: "${SEED:=0}" "${STORE_COPY_COUNT:=2}" "${ZONE_COUNT:=3}" "${SHARES_PER_HOST:=16}"
+: "${SEED:=0}" "${STORE_COPY_COUNT:=2}" "${ZONE_COUNT:=3}" "${SHARES_PER_HOST:=16}" "${ADDED_ROWS:=0}"
 : "${BINARY_DIRECTORY:=target/release}" "${NODE_BINARY:=$BINARY_DIRECTORY/pagevec}"
 : "${LISTEN_ADDRESS:=0.0.0.0}" "${BASE_PORT:=9000}" "${FIRST_CORE:=0}" "${QUERY_NODE_COUNT:=0}"
 # The clients read the earlier histories and group the queries by topic before a load starts.
@@ -169,46 +169,65 @@ download_results() {
 
 # Import
 
+# The last ADDED_ROWS rows are a second import, which is uploaded at once and committed after the first is published.
 import_rows() {
-    local import_id index
-    if [[ $client_index == 0 ]] && ! has_value "$NAMESPACE.import-id"; then
-        import_id=$("$bench" load-generated "${target[@]}" ${PARTITION_KEY:+--partition-key} --step begin)
-        publish_value "$NAMESPACE.import-id" "$import_id"
-    fi
-    import_id=$(wait_for_value "$NAMESPACE.import-id")
-    if [[ -n $indexer_index ]] && ! has_value "$NAMESPACE.uploaded-$indexer_index"; then upload_rows "$import_id"; fi
+    local first_options=(--rows $((ROWS - ADDED_ROWS))) added_options=(--first-id $((ROWS - ADDED_ROWS)))
+    upload_import "$NAMESPACE" "$SHARES_PER_HOST" "${first_options[@]}"
+    if ((ADDED_ROWS)); then upload_import "$NAMESPACE.added" 1 "${added_options[@]}"; fi
     if [[ $client_index == 0 ]]; then
-        for ((index = 0; index < indexer_count; index++)); do
-            until has_value "$NAMESPACE.uploaded-$index"; do sleep 1; done
-        done
-        publish_value "$NAMESPACE.uploaded" "$SECONDS"
-        echo "uploaded after $SECONDS s"
-        "$bench" load-generated "${target[@]}" --step commit --import-id "$import_id"
-        echo "published and warm after $SECONDS s"
+        commit_import "$NAMESPACE" "${first_options[@]}"
+        if ((ADDED_ROWS)); then commit_import "$NAMESPACE.added" "${added_options[@]}"; fi
     fi
 }
 
-# Succeeds if this host is the first to claim the share $1.
-claim_share() {
-    fetch_url --retry 5 -X PUT -H 'If-None-Match: *' --data "$indexer_index" "$results_url/$NAMESPACE.share-$1" 2>/dev/null ||
-        [[ $(wait_for_value "$NAMESPACE.share-$1") == "$indexer_index" ]]
+# Usage: upload_import NAME SHARES_PER_HOST [options of `pagevec-bench load-generated`]
+upload_import() {
+    local import_id
+    if [[ $client_index == 0 ]] && ! has_value "$1.import-id"; then
+        import_id=$("$bench" load-generated "${target[@]}" ${PARTITION_KEY:+--partition-key} --step begin)
+        publish_value "$1.import-id" "$import_id"
+    fi
+    import_id=$(wait_for_value "$1.import-id")
+    if [[ -n $indexer_index ]] && ! has_value "$1.uploaded-$indexer_index"; then
+        upload_rows "$1" $((indexer_count * $2)) --import-id "$import_id" "${@:3}"
+    fi
 }
 
+# Usage: commit_import NAME [options of `pagevec-bench load-generated`]
+commit_import() {
+    local index
+    for ((index = 0; index < indexer_count; index++)); do
+        until has_value "$1.uploaded-$index"; do sleep 1; done
+    done
+    publish_value "$1.uploaded" "$SECONDS"
+    echo "$1: committing after $SECONDS s"
+    "$bench" load-generated "${target[@]}" --step commit --import-id "$(wait_for_value "$1.import-id")" "${@:2}"
+    echo "$1: published and warm after $SECONDS s"
+}
+
+# Succeeds if this host is the first to claim the share with the name $1.
+claim_share() {
+    fetch_url --retry 5 -X PUT -H 'If-None-Match: *' --data "$indexer_index" "$results_url/$1" 2>/dev/null ||
+        [[ $(wait_for_value "$1") == "$indexer_index" ]]
+}
+
+# Usage: upload_rows NAME SHARE_COUNT [options of `pagevec-bench load-generated`]
 # The hosts claim small shares in ascending order, so a slow host uploads fewer. A repetition resumes at the host's last one.
 upload_rows() {
-    local share_count=$((indexer_count * SHARES_PER_HOST)) share next_share
-    share=$(fetch_url "$results_url/$NAMESPACE.last-share-$indexer_index" 2>/dev/null || echo "$indexer_index")
-    while ((share < share_count)); do
-        publish_value "$NAMESPACE.last-share-$indexer_index" "$share"
-        if claim_share "$share"; then
-            publish_value "$NAMESPACE.next-share" $((share + 1))
+    local share next_share
+    share=$(fetch_url "$results_url/$1.last-share-$indexer_index" 2>/dev/null || echo "$indexer_index")
+    while ((share < $2)); do
+        publish_value "$1.last-share-$indexer_index" "$share"
+        if claim_share "$1.share-$share"; then
+            publish_value "$1.next-share" $((share + 1))
             "$bench" load-generated "${dataset[@]}" --namespace "$NAMESPACE" --urls "$indexer_url" --step upload \
-                --import-id "$1" --share "$share/$share_count"
+                --share "$share/$2" "${@:3}"
         fi
-        next_share=$(wait_for_value "$NAMESPACE.next-share")
+        next_share=$(wait_for_value "$1.next-share")
         share=$((next_share > share ? next_share : share + 1))
     done
-    publish_value "$NAMESPACE.uploaded-$indexer_index" "$SECONDS"
+    publish_value "$1.uploaded-$indexer_index" "$SECONDS"
+    echo "$1: uploaded after $SECONDS s"
 }
 
 compute_ground_truth() {
@@ -347,9 +366,12 @@ start-store) # [options of `pagevec-bench store`]; a host without the role runs 
         shard_index=${store_index:-$((store_count + standby_index))}
         shard=(--listen "$LISTEN_ADDRESS:$BASE_PORT" --shard-index "$shard_index" --data-dir "$directory/store")
     fi
-    # Either copy serves artifacts, heartbeats and results. Heads are on the first store host.
+    # Either copy serves artifacts, heartbeats and results. Heads are on the first store host,
+    # which without replication holds only them and the results.
     if ((STORE_COPY_COUNT > 1)); then
         shard+=(--replicate '/n-,nodes/,results/' --standby-count "$(list_hosts standby | wc -l)")
+    else
+        shard+=(--reserve 'heads/,head-copies/,results/')
     fi
     start_server store "$bench" store --mark-rows --seed "$SEED" --colocate nodes/ --profile "${PROFILE:-instant}" "${shard[@]}" \
         --shards "$({ list_hosts store; list_hosts standby; } | sed "s/\$/:$BASE_PORT/" | paste -sd,)" "$@"
@@ -395,6 +417,9 @@ sweep) # NAME SECONDS QUERY_RATE,... WRITE_RATE [options of `pagevec-bench run`]
     ;;
 sweep-classes) # NAME SECONDS CLASS,... QUERY_RATE [WRITE_RATE [options of `pagevec-bench run`]]
     start_job load sweep_classes "$@"
+    ;;
+delete-rows) # NAME SECONDS QUERY_RATE WRITE_RATE FILTER_NAME [options of `pagevec-bench run`]; a load with a deletion
+    start_job load apply_load "${@:1:4}" --change-fraction 0 --delete-filter "$(find_filter "$5")" "${@:6}"
     ;;
 run-job) # internal: NAME FUNCTION [ARGUMENT...]
     "${@:2}"

@@ -114,6 +114,21 @@ impl Client {
         Ok((send_request::<Response>(request.body(body)).await?.index_version, ()))
     }
 
+    /// Sends one step of a deletion by `filter`. Returns the number of deleted rows, and whether any remain.
+    pub async fn delete_by_filter(&self, url: &str, filter: &Value, key: &str) -> Versioned<(u64, bool)> {
+        #[derive(Deserialize)]
+        struct Response {
+            index_version: u64,
+            rows_deleted: u64,
+            #[serde(default)]
+            rows_remaining: bool,
+        }
+        let body = json!({"delete_by_filter": filter, "delete_by_filter_allow_partial": true});
+        let request = self.build_request(Method::POST, url, 2, "").header("Idempotency-Key", key);
+        let response: Response = send_request(request.json(&body)).await?;
+        Ok((response.index_version, (response.rows_deleted, response.rows_remaining)))
+    }
+
     /// Returns the source row of each of `ids` that exists.
     pub async fn look_up(&self, url: &str, dataset: &Dataset, ids: &[u64]) -> Versioned<BTreeMap<u64, u64>> {
         #[derive(Deserialize)]

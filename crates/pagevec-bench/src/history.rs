@@ -167,6 +167,8 @@ pub struct Change {
 pub type Query = Operation<QueryRequest, Answer>;
 /// An atomic write.
 pub type Write = Operation<Vec<Change>, ()>;
+/// One step of a `delete_by_filter` that may be partial: the filter, and the number of deleted rows.
+pub type FilterDelete = Operation<String, u64>;
 /// A lookup of ids. The response maps the ids that exist to their source rows.
 pub type Lookup = Operation<Vec<u64>, BTreeMap<u64, u64>>;
 /// A count of all rows.
@@ -236,6 +238,8 @@ pub struct History {
     pub window: Window,
     pub queries: Vec<Query>,
     pub writes: Vec<Write>,
+    /// The acknowledged steps of one complete deletion.
+    pub filter_deletes: Vec<FilterDelete>,
     pub lookups: Vec<Lookup>,
     pub counts: Vec<Count>,
     pub samples: Vec<Sample>,
@@ -258,6 +262,7 @@ impl History {
             window: 0.0..0.0,
             queries: Vec::new(),
             writes: Vec::new(),
+            filter_deletes: Vec::new(),
             lookups: Vec::new(),
             counts: Vec::new(),
             samples: Vec::new(),

@@ -15,7 +15,7 @@ use crate::load::{Load, LoadOptions, audit_histories, sleep_window};
 use crate::report::{self, RunReport, compute_figures};
 use crate::target::Target;
 use crate::testbed::NAMESPACE;
-use crate::upload::{Import, import_rows};
+use crate::upload::Import;
 
 /// Locates the cluster and the namespace.
 #[derive(Clone, Debug, clap::Args)]
@@ -94,6 +94,9 @@ pub struct ImportOptions {
     /// This machine's share of the upload
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
     share: Share,
+    /// The lowest id of this import, which ends at --rows
+    #[arg(long, default_value_t = 0)]
+    first_id: u64,
     #[command(flatten)]
     remote: RemoteOptions,
 }
@@ -101,10 +104,16 @@ pub struct ImportOptions {
 /// Performs one step of an import of the initial rows.
 pub async fn run_import(options: &ImportOptions) -> Result<()> {
     let target = options.remote.connect()?;
-    let row_count = target.dataset.get_initial_row_count();
-    let import = Import::resume(&target, options.import_id.clone().unwrap_or_default());
+    let row_count = target.dataset.get_initial_row_count().checked_sub(options.first_id);
+    let row_count = row_count.context("--first-id exceeds --rows")?;
+    let resume_import = |id| Import::resume(&target, id, options.first_id);
+    let import = resume_import(options.import_id.clone().unwrap_or_default());
     match options.step {
-        ImportStep::All => import_rows(&target, row_count, |id| id).await?,
+        ImportStep::All => {
+            let import = resume_import(Import::begin(&target).await?.get_id().into());
+            import.upload_parts(0..import.count_parts(row_count), row_count, |id| id).await?;
+            import.commit(row_count).await?;
+        }
         ImportStep::Commit => import.commit(row_count).await?,
         ImportStep::Begin => {
             println!("{}", Import::begin(&target).await?.get_id());
@@ -180,6 +189,9 @@ pub struct RunOptions {
     /// Starts at the first held-out query instead of after those of --earlier
     #[arg(long)]
     restart_queries: bool,
+    /// Deletes the initial ids that match this filter, and prolongs the run until that ends. Needs --change-fraction 0
+    #[arg(long, value_name = "JSON")]
+    delete_filter: Option<String>,
     #[command(flatten)]
     remote: RemoteOptions,
     #[command(flatten)]
@@ -200,18 +212,30 @@ fn remove_queries(histories: &mut [History], dataset: &DatasetOptions) {
 
 /// Applies load, writes the history and prints this client's latency.
 pub async fn run_load(options: &RunOptions) -> Result<()> {
+    ensure!(
+        options.delete_filter.is_none() || options.load.change_fraction == 0.0,
+        "--delete-filter needs --change-fraction 0, because a step does not name the ids that it deletes"
+    );
     let target = options.remote.connect()?;
     let mut earlier_histories = read_histories(&options.earlier)?;
     if options.restart_queries {
         remove_queries(&mut earlier_histories, target.dataset.get_options());
     }
     let load = Load::start(target.clone(), &options.load, &earlier_histories, options.start_time).await?;
-    sleep_window(options.load.seconds).await;
+    let delete_rows = async {
+        match &options.delete_filter {
+            Some(filter) if options.load.client_index == 0 => {
+                load.recorder.record_filter_deletion(filter).await
+            }
+            _ => Ok(()),
+        }
+    };
+    let (_, deletion_result) = tokio::join!(sleep_window(options.load.seconds), delete_rows);
     // Later runs need the writes of this one, even if its audit fails.
     let recorder = load.recorder.clone();
     let result = load.finish().await;
     write_binary_file(&options.output, &*recorder.history.lock())?;
-    let history = result?;
+    let history = deletion_result.and(result)?;
     let figures =
         compute_figures(std::slice::from_ref(&history), &history.window, target.dataset.get_dimension());
     for (name, value) in figures.list_values().into_iter().filter(|(_, value)| !value.is_nan()) {

@@ -25,11 +25,12 @@ const WRITE_ROW_COUNT: u64 = 1000;
 const REQUEST_CONCURRENCY: usize = 8;
 const BUILD_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
-/// An import whose part `k` holds the ids from `k * part_row_count`, so that any machine can
+/// An import whose part `k` holds the ids from `first_id + k * part_row_count`, so that any machine can
 /// upload any part.
 pub struct Import<'a> {
     target: &'a Target,
     id: String,
+    first_id: u64,
 }
 
 impl<'a> Import<'a> {
@@ -52,12 +53,12 @@ impl<'a> Import<'a> {
             Value::Number(id) => id.to_string(),
             _ => bail!("the response {response} has no import_id"),
         };
-        Ok(Self { target, id })
+        Ok(Self { target, id, first_id: 0 })
     }
 
     /// Refers to an import that another process started.
-    pub fn resume(target: &'a Target, id: String) -> Self {
-        Self { target, id }
+    pub fn resume(target: &'a Target, id: String, first_id: u64) -> Self {
+        Self { target, id, first_id }
     }
 
     /// The id that [`Import::resume`] takes.
@@ -77,7 +78,7 @@ impl<'a> Import<'a> {
         row_count.div_ceil(self.get_part_row_count())
     }
 
-    /// Uploads `parts` of the ids `0..row_count`. `get_source_row` maps an id to its vector.
+    /// Uploads `parts` of `row_count` ids. `get_source_row` maps an id to its vector.
     pub async fn upload_parts(
         &self,
         parts: Range<u64>,
@@ -101,7 +102,7 @@ impl<'a> Import<'a> {
         self.upload_encoded_parts(parts, row_count, encode_part).await
     }
 
-    /// Uploads `parts` of the ids `0..row_count`. `encode_part` maps ids to a query string and a body.
+    /// Uploads `parts` of `row_count` ids. `encode_part` maps ids to a query string and a body.
     pub async fn upload_encoded_parts(
         &self,
         parts: Range<u64>,
@@ -110,8 +111,8 @@ impl<'a> Import<'a> {
     ) -> Result<()> {
         let encode_part = Arc::new(encode_part);
         let upload_part = async |part_index: u64| {
-            let first_id = part_index * self.get_part_row_count();
-            let ids = first_id..row_count.min(first_id + self.get_part_row_count());
+            let first_id = self.first_id + part_index * self.get_part_row_count();
+            let ids = first_id..(self.first_id + row_count).min(first_id + self.get_part_row_count());
             let encode_part = encode_part.clone();
             let (query_string, body) = tokio::task::spawn_blocking(move || encode_part(ids)).await??;
             let body = Bytes::from(body);

@@ -72,6 +72,11 @@ pub struct ShardOptions {
     #[arg(long = "colocate", value_name = "SUBSTRING", value_delimiter = ',', requires = "shards")]
     pub colocated_substrings: Vec<String>,
 
+    /// Keys with this substring are on the first of --shards, which then holds no others
+    #[arg(long = "reserve", value_name = "SUBSTRING", value_delimiter = ',', requires = "shards")]
+    #[arg(conflicts_with = "failover_substrings")]
+    pub reserved_substrings: Vec<String>,
+
     // Off because it doubles the disk use. Enable it for long tests on machines that can be lost. See
     // journal/test-store.md.
     /// Keep each object on two shards. Either serves a key with this substring, which must not depend on

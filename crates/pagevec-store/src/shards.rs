@@ -101,9 +101,15 @@ impl Shards {
     ///
     /// Hashes whole keys rather than prefixes, so that there can be more shards than prefixes.
     fn find_shards(&self, key: &str) -> [usize; 2] {
-        let hash = xxh3_64(self.find_colocated_prefix(key).unwrap_or(key).as_bytes());
+        let key_prefix = self.find_colocated_prefix(key).unwrap_or(key);
+        let reserved_substrings = &self.options.reserved_substrings;
+        if reserved_substrings.iter().any(|substring| key_prefix.contains(substring)) {
+            return [0, 0];
+        }
+        let hash = xxh3_64(key_prefix.as_bytes());
         let (count, standby_count) = (self.count_primaries() as u64, self.options.standby_count as u64);
-        let first = hash % count;
+        let reserved_count = u64::from(!reserved_substrings.is_empty() && count > 1);
+        let first = reserved_count + hash % (count - reserved_count);
         let second = match (self.is_replicated(), self.fails_over(key)) {
             (false, _) => first,
             (true, false) => return [0, 1],

@@ -86,8 +86,11 @@ enum Finding {
 /// Checks the histories of all clients of one namespace, which must include all of its writes.
 ///
 /// Returns the model in which each write with an unknown outcome commits when it was first observed.
-pub fn check_histories<'a>(histories: &'a [History], dataset: &Dataset) -> Result<(CheckReport, Model<'a>)> {
-    let model = Model::new(histories, dataset.get_initial_row_count(), |_| None);
+pub fn check_histories<'a>(
+    histories: &'a [History],
+    dataset: &'a Dataset,
+) -> Result<(CheckReport, Model<'a>)> {
+    let model = Model::new(histories, dataset, |_| None)?;
     let mut report =
         CheckReport { unknown_write_count: model.unknown_writes.len(), ..CheckReport::default() };
     let mut findings = Vec::new();
@@ -105,7 +108,7 @@ pub fn check_histories<'a>(histories: &'a [History], dataset: &Dataset) -> Resul
     check_equal_answers(histories, &mut report);
     let commit_versions =
         resolve_unknown_writes(model.unknown_writes.len(), findings, &mut report.violations);
-    let model = Model::new(histories, dataset.get_initial_row_count(), |index| commit_versions[index]);
+    let model = Model::new(histories, dataset, |index| commit_versions[index])?;
     check_counts(histories, &model, &mut report.violations);
     Ok((report, model))
 }
@@ -121,6 +124,7 @@ fn check_version_order(history: &History, violations: &mut Violations) {
             .filter_map(move |it| Some((it.send_time, it.finish_time, it.get_version()?, is_write)))
     }
     let mut operations: Vec<_> = list_versions(&history.writes, true)
+        .chain(list_versions(&history.filter_deletes, false))
         .chain(list_versions(&history.queries, false))
         .chain(list_versions(&history.lookups, false))
         .chain(list_versions(&history.counts, false))

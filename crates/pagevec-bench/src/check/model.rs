@@ -3,9 +3,14 @@
 //! An acknowledged write takes effect at the version that it reports. A write with an unknown outcome
 //! may take effect at any version, or never. The writer never touches its ids again, so each
 //! observation of those ids shows whether the write had been applied.
+//!
+//! The steps of a deletion by filter report only counts. Its rows may be returned until the version of its last step.
 
+use anyhow::Result;
 use rustc_hash::FxHashMap;
 
+use crate::dataset::Dataset;
+use crate::filter::RowFilter;
 use crate::history::{History, Write};
 
 /// The rows that an id may have at one version.
@@ -19,13 +24,18 @@ pub struct RowState {
 
 /// The state of every id at every version.
 pub struct Model<'a> {
+    dataset: &'a Dataset,
     initial_row_count: u64,
+    /// The version of the last step of each deletion, and its filter.
+    filter_deletions: Vec<(u64, RowFilter)>,
+    /// The version and the row count of each step of those deletions.
+    deleted_row_counts: Vec<(u64, u64)>,
     /// (version, source row) in version order.
     changes_by_id: FxHashMap<u64, Vec<(u64, Option<u64>)>>,
     alternatives_by_id: FxHashMap<u64, (usize, Option<u64>)>,
     /// The id of each source row from `initial_row_count` on.
     written_ids: Vec<Option<u64>>,
-    /// (version, row count from that version on, highest source row so far plus one) in version order.
+    /// (version, row count from that version on without `deleted_row_counts`, highest source row so far plus one) in version order.
     totals: Vec<(u64, u64, u64)>,
     /// The writes with an unknown outcome.
     pub unknown_writes: Vec<&'a Write>,
@@ -36,11 +46,22 @@ impl<'a> Model<'a> {
     /// outcome, which then counts as acknowledged.
     pub fn new(
         histories: &'a [History],
-        initial_row_count: u64,
+        dataset: &'a Dataset,
         resolve: impl Fn(usize) -> Option<u64>,
-    ) -> Self {
+    ) -> Result<Self> {
+        let initial_row_count = dataset.get_initial_row_count();
+        let last_steps = histories.iter().filter_map(|history| history.filter_deletes.last());
         let mut model = Self {
+            dataset,
             initial_row_count,
+            filter_deletions: last_steps
+                .map(|step| Ok((step.result.clone()?.0, RowFilter::parse(&step.request)?)))
+                .collect::<Result<_>>()?,
+            deleted_row_counts: histories
+                .iter()
+                .flat_map(|history| &history.filter_deletes)
+                .flat_map(|step| step.result.clone())
+                .collect(),
             changes_by_id: FxHashMap::default(),
             alternatives_by_id: FxHashMap::default(),
             written_ids: Vec::new(),
@@ -68,11 +89,11 @@ impl<'a> Model<'a> {
         for (version, write) in committed_writes {
             model.apply_write(version, write);
         }
-        model
+        Ok(model)
     }
 
     fn apply_write(&mut self, version: u64, write: &Write) {
-        let (mut row_count, mut source_row_count) = self.get_totals(version);
+        let (_, mut row_count, mut source_row_count) = self.totals[self.totals.len() - 1];
         for change in &write.request {
             row_count -= u64::from(self.get_state(change.id, version).source_row.is_some());
             self.changes_by_id.entry(change.id).or_default().push((version, change.source_row));
@@ -90,9 +111,16 @@ impl<'a> Model<'a> {
     pub fn get_state(&self, id: u64, version: u64) -> RowState {
         let changes = self.changes_by_id.get(&id).map_or(&[][..], Vec::as_slice);
         let last_change = changes.iter().rev().find(|(change_version, _)| *change_version <= version);
-        let initial_source_row = (id < self.initial_row_count).then_some(id);
+        let initial_change = (0, (id < self.initial_row_count).then_some(id));
+        let (change_version, source_row) = last_change.copied().unwrap_or(initial_change);
+        let is_deleted = |source_row| {
+            self.filter_deletions.iter().any(|(deletion_version, filter)| {
+                (change_version + 1..=version).contains(deletion_version)
+                    && filter.matches(id, &self.dataset.get_attributes(source_row))
+            })
+        };
         RowState {
-            source_row: last_change.map_or(initial_source_row, |(_, source_row)| *source_row),
+            source_row: source_row.filter(|&source_row| !is_deleted(source_row)),
             alternative: self.alternatives_by_id.get(&id).copied(),
         }
     }
@@ -123,6 +151,10 @@ impl<'a> Model<'a> {
     pub fn get_totals(&self, version: u64) -> (u64, u64) {
         let (_, row_count, source_row_count) =
             self.totals[self.totals.partition_point(|total| total.0 <= version) - 1];
-        (row_count, source_row_count)
+        let steps = self.deleted_row_counts.iter().filter(|(step_version, _)| *step_version <= version);
+        (
+            steps.fold(row_count, |count, (_, deleted_count)| count.saturating_sub(*deleted_count)),
+            source_row_count,
+        )
     }
 }

@@ -128,6 +128,22 @@ fn detects_a_deleted_row() {
 }
 
 #[test]
+fn detects_a_row_after_the_last_step_of_its_deletion_by_filter() {
+    let check_deletion = |query_version, count| {
+        let create_step =
+            |time, version| create_operation(time, r#"["id", "Lt", 2]"#.to_string(), version, 1);
+        let mut history = create_history();
+        history.filter_deletes = vec![create_step(20.0, 3), create_step(22.0, 4)];
+        history.queries = vec![create_query(21.9, query_version, &NEW_ROWS[1..])];
+        history.counts = vec![create_operation(30.0, (), 4, count)];
+        list_violations(history)
+    };
+    assert_eq!(check_deletion(3, 2), []);
+    assert_eq!(check_deletion(4, 2), [Violation::AbsentRowReturned]);
+    assert_eq!(check_deletion(3, 3), [Violation::WrongCount]);
+}
+
+#[test]
 fn detects_an_overwritten_vector() {
     assert_eq!(
         check_queries([create_query(11.0, 2, &[(0, 0), (1, 1), (3, 3)])]),

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 use super::QueryOptions;
@@ -127,6 +127,31 @@ impl Recorder {
     pub async fn record_deletes(&self, ids: impl IntoIterator<Item = u64>) -> Result<(), Failure> {
         let changes = self.writer.lock().plan_deletes(ids);
         if changes.is_empty() { Ok(()) } else { self.record_write(changes, get_time()).await }
+    }
+
+    /// Deletes the initial ids that match `filter`, in as many steps as it takes. No other write may name such an id.
+    pub async fn record_filter_deletion(&self, filter: &str) -> Result<()> {
+        let is_initial_id = json!(["id", "Lt", self.target.dataset.get_initial_row_count()]);
+        let filter = &json!(["And", [serde_json::from_str::<Value>(filter)?, is_initial_id]]);
+        let mut has_remaining_rows = true;
+        while has_remaining_rows {
+            let key = &format!("{:032x}", rand::random::<u128>());
+            let send = async |_| {
+                let send_attempt = || async {
+                    let url = self.target.pick_node().url;
+                    let result = self.target.client.delete_by_filter(&url, filter, key).await;
+                    result.inspect_err(|failure| println!("a step of the deletion failed: {failure}"))
+                };
+                let (version, (row_count, rows_remaining)) = retry_request(send_attempt).await?;
+                has_remaining_rows = rows_remaining;
+                Ok((version, row_count))
+            };
+            let step = self.time_operation(filter.to_string(), get_time(), send).await;
+            let (_, row_count) = step.result.clone().context("the deletion failed")?;
+            println!("deleted {row_count} rows in {:.0} ms", step.get_latency_ms());
+            self.history.lock().filter_deletes.push(step);
+        }
+        Ok(())
     }
 
     async fn record_lookup(&self, ids: Vec<u64>) -> Result<(), Failure> {
