@@ -29,7 +29,7 @@ enum Command {
     /// Computes exact neighbors among a share of the rows, for `report --ground-truth`
     GroundTruth(remote::GroundTruthOptions),
     /// Applies load to a running cluster and writes the history
-    Run(remote::RunOptions),
+    Run(Box<remote::RunOptions>),
     /// Looks up every id that the histories wrote, such as after a restart of all machines
     Audit(remote::AuditOptions),
     /// Checks histories and prints their merged figures

@@ -39,6 +39,7 @@ impl Bucket {
             shard_index: (index < SHARD_COUNT).then_some(index),
             colocated_substrings: vec!["nodes/".into()],
             failover_substrings: vec!["data/".into(), "nodes/".into()],
+            reserved_substrings: Vec::new(),
             standby_count: self.standby_count,
             proxy_reads: false,
         };
