@@ -12,6 +12,9 @@ import pytest
 from background_load import build_searches, read_cpu_seconds, send_queries, wait_for_flush
 from local_cluster import build_upserts, generate_vectors, wait_until
 
+REGEX_SCHEMA = {"subject": {"type": "string", "regex": True, "filterable": False}}
+REGEX_FILTER = ["subject", "Regex", r"\b([a-z0-9]+[- ]){2}[3-9][0-9]{3}\b"]
+
 
 class LookupsThrottledOnePrefix(Exception):
     pass
@@ -82,9 +85,32 @@ def test_lookups_of_flushed_rows_do_not_throttle_one_prefix(cluster):
         )
 
 
+def generate_long_subject(generator, length):
+    alphabet = np.frombuffer(b"abcdefghijklmnopqrstuvwxyz     012-", "u1")
+    return "é " + generator.choice(alphabet, length).tobytes().decode()
+
+
+def measure_regex_cpu_seconds(cluster, row_count, subject_length):
+    """Return the CPU time in which a node of another fleet applies REGEX_FILTER to `row_count` long subjects."""
+    node, generator = cluster.start_node("query", prefix="calibration"), np.random.default_rng(2)
+    body = build_upserts(range(row_count), generate_vectors(row_count, 16))
+    for row in body["upsert_rows"]:
+        row["subject"] = generate_long_subject(generator, subject_length)
+    node.write_rows({**body, "schema": REGEX_SCHEMA})
+    initial_cpu_seconds = read_cpu_seconds(node)
+    node.count_rows(filters=REGEX_FILTER)
+    cpu_seconds = read_cpu_seconds(node) - initial_cpu_seconds
+    node.kill_process()
+    return cpu_seconds
+
+
 @pytest.mark.wall_clock
 def test_cost_of_the_first_segment_does_not_make_an_idle_node_refuse_searches(cluster):
     row_count, long_row_count, generator = 250_000, 700, np.random.default_rng(1)
+    # The long strings of a search take at most 1 s of CPU time on any machine. The budget of 4 s must admit
+    # that cost, and not its product with the 250 segments.
+    max_length = 2500
+    subject_length = int(max_length / max(1, measure_regex_cpu_seconds(cluster, long_row_count, max_length)))
     nodes = cluster.start_nodes(2, "query")
     cluster.start_node("indexer", "--max-run-rows=1000", "--copies=0")
     # The rows of one topic have long strings, so its segment costs far more than the others.
@@ -93,22 +119,17 @@ def test_cost_of_the_first_segment_does_not_make_an_idle_node_refuse_searches(cl
         (long_row_count, 16)
     )
     rows = build_upserts(range(row_count), vectors, subject="re")["upsert_rows"]
-    alphabet = np.frombuffer(b"abcdefghijklmnopqrstuvwxyz     012-", "u1")
     for row in rows[:long_row_count]:
-        row["subject"] = "é " + generator.choice(alphabet, 2500).tobytes().decode()
+        row["subject"] = generate_long_subject(generator, subject_length)
     for index in generator.integers(long_row_count, row_count, 8):
         rows[index]["subject"] = "ssn 987-65-4321"
     for row in rows:
         row["matter"] = row["id"] % 2
     parts = [{"upsert_rows": rows[start : start + 50_000]} for start in range(0, row_count, 50_000)]
-    path = nodes[0].commit_import(
-        parts, schema={"subject": {"type": "string", "regex": True, "filterable": False}}
-    )
+    path = nodes[0].commit_import(parts, schema=REGEX_SCHEMA)
     wait_until("the import is done", lambda: nodes[0].is_import_done(path))
     cluster.configure_store(profile="brief")
-    regex_searches = build_searches(
-        vectors[:50], filters=["subject", "Regex", r"\b([a-z0-9]+[- ]){2}[3-9][0-9]{3}\b"]
-    )
+    regex_searches = build_searches(vectors[:50], filters=REGEX_FILTER)
     cheap_searches = build_searches(generate_vectors(200, 16, seed=2), filters=["matter", "Eq", 1])
     for body in regex_searches[:5]:
         nodes[0].retry_request("POST", "/v2/namespaces/docs/query", body)

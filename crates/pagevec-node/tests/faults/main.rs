@@ -32,10 +32,14 @@ fn compute_max_normal_p99_ms(baseline: &Outcomes) -> u128 {
     (baseline.compute_percentile_ms(99) * 3 / 2).min(MAX_NORMAL_P99_MS)
 }
 
-/// Calls `run_seed` on one thread for each of `seeds`.
+/// Calls `run_seed` for each of `seeds` on a new thread, in batches of one thread per core.
 fn run_seeds<T: Send + 'static>(seeds: Range<u64>, run_seed: fn(u64) -> T) -> Vec<T> {
-    let threads = Vec::from_iter(seeds.map(|seed| std::thread::spawn(move || run_seed(seed))));
-    threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    let run_batch = |batch: &[u64]| {
+        let threads = Vec::from_iter(batch.iter().map(|&seed| std::thread::spawn(move || run_seed(seed))));
+        threads.into_iter().map(|thread| thread.join().unwrap())
+    };
+    let core_count = std::thread::available_parallelism().unwrap().get();
+    Vec::from_iter(seeds).chunks(core_count).flat_map(run_batch).collect()
 }
 
 #[track_caller]

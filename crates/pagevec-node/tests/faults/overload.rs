@@ -162,6 +162,7 @@ static REPLICA_OVERLOADS: LazyLock<Vec<(usize, Outcomes)>> = LazyLock::new(|| {
 });
 
 #[test]
+#[ignore = "run by scripts/test-many-seeds.sh"]
 fn overloaded_replicas_keep_their_latency_on_every_seed() {
     for (_, outcomes) in &*REPLICA_OVERLOADS {
         assert!(outcomes.select_successes().compute_percentile_ms(99) <= 1000, "{outcomes}");
@@ -171,6 +172,7 @@ fn overloaded_replicas_keep_their_latency_on_every_seed() {
 
 /// A known issue: the throughput is 197 to 222 queries/s, and the seeds that find a capacity of 233 require 210.
 #[test]
+#[ignore = "run by scripts/test-many-seeds.sh"]
 #[should_panic(expected = "the throughput is below 90% of the capacity")]
 fn overloaded_replicas_keep_their_throughput_on_every_seed() {
     for (capacity, outcomes) in &*REPLICA_OVERLOADS {
@@ -178,24 +180,28 @@ fn overloaded_replicas_keep_their_throughput_on_every_seed() {
     }
 }
 
-#[test]
-fn refusals_end_within_five_seconds_after_an_overload_on_every_seed() {
-    const THREAD_COUNT: u64 = 32;
+fn check_end_of_refusals(seeds: Range<u64>) {
     #[tokio::main(flavor = "current_thread", start_paused = true)]
     async fn run_seed(seed: u64) -> Outcomes {
         let fleet = Fleet::start_with_seed(12, Traffic::Uniform, seed).await;
         configure_idle_coordinators(&fleet);
         fleet.send_queries(find_capacity(&fleet, 40).await / 3, 8).await.await
     }
-    for first_seed in (1..128).step_by(THREAD_COUNT as usize) {
-        for outcomes in run_seeds(first_seed..(first_seed + THREAD_COUNT).min(128), run_seed) {
-            let failure_count = outcomes.count_failures();
-            assert_eq!(
-                failure_count, 0,
-                "queries fail 5 s after the overload of `find_capacity`: {outcomes}"
-            );
-        }
+    for outcomes in run_seeds(seeds, run_seed) {
+        let failure_count = outcomes.count_failures();
+        assert_eq!(failure_count, 0, "queries fail 5 s after the overload of `find_capacity`: {outcomes}");
     }
+}
+
+#[test]
+fn refusals_end_within_five_seconds_after_an_overload_on_eight_seeds() {
+    check_end_of_refusals(1..9);
+}
+
+#[test]
+#[ignore = "run by scripts/test-many-seeds.sh"]
+fn refusals_end_within_five_seconds_after_an_overload_on_every_seed() {
+    check_end_of_refusals(1..128);
 }
 
 #[tokio::test(start_paused = true)]
@@ -288,9 +294,7 @@ async fn store_that_is_slow_at_any_load_causes_no_refusal() {
 #[test]
 fn latency_is_normal_after_a_slow_store_on_the_pooled_queries_of_eight_seeds() {
     let periods_by_seed = run_seeds(0..8, slow_down_store_with_seed);
-    for [_, _, after] in periods_by_seed.iter().flatten() {
-        assert!(after.compute_percentile_ms(99) <= MAX_NORMAL_P99_MS, "{after}");
-    }
+    periods_by_seed.iter().for_each(|periods| assert_service_around_slow_store(periods));
     for period_index in 0..periods_by_seed[0].len() {
         let [before, during, after] = [0, 1, 2].map(|phase_index| {
             let phases = periods_by_seed.iter().map(|periods| &periods[period_index][phase_index]);
@@ -304,12 +308,10 @@ fn latency_is_normal_after_a_slow_store_on_the_pooled_queries_of_eight_seeds() {
 
 /// The jobs that a slow store has delayed publish their indexes in quick succession.
 #[test]
+#[ignore = "run by scripts/test-many-seeds.sh"]
 fn latency_is_normal_after_a_slow_store_on_every_seed() {
-    const THREAD_COUNT: u64 = 16;
-    for batch_index in 0..6 {
-        let seeds = batch_index * THREAD_COUNT..(batch_index + 1) * THREAD_COUNT;
-        let periods = run_seeds(seeds, slow_down_store_with_seed).into_iter().flatten();
-        assert_service_around_slow_store(&Vec::from_iter(periods));
+    for periods in run_seeds(0..96, slow_down_store_with_seed) {
+        assert_service_around_slow_store(&periods);
     }
 }
 
