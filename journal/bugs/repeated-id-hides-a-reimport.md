@@ -10,4 +10,4 @@ Open.
 
 **Option not tried.** A digest of the distinct ids, which the deduplication of the build could compute. The commit, which checks the receipts, precedes it.
 
-**Test.** None of its own. `a_file_with_other_vectors_and_a_further_id_keeps_a_delete` shows the same loss.
+**Test.** `test_the_same_ids_with_other_vectors_keep_a_delete`, an expected failure.

@@ -34,6 +34,8 @@ pub struct BackupStatus {
     pub created_at_ms: u64,
     /// See [`Head::get_history`].
     pub history: NamespaceHistory,
+    /// See [`Head::discarded_versions`].
+    pub discarded_versions: Vec<std::ops::Range<u64>>,
     /// Those that do not expire, oldest first.
     pub snapshots: Vec<BackupSnapshot>,
     /// Set during a restore.
@@ -54,6 +56,7 @@ impl BackupStatus {
             is_readable: head.schema.is_some() && check_readable_namespace(name, head).is_ok(),
             created_at_ms: head.created_at_ms,
             history: head.get_history(),
+            discarded_versions: head.discarded_versions.clone(),
             snapshots: snapshots.collect(),
             restore: head.restore,
         }

@@ -1,5 +1,6 @@
 //! Conditions on the tokens of a text. [`TokenQuery::matches`] defines their semantics.
 
+use pagevec_error::unwind_if_cancelled;
 use serde::{Deserialize, Serialize};
 
 use crate::analyzer::{BOUNDARY_TERM, Word};
@@ -207,6 +208,7 @@ impl TokenQuery {
         };
         let (first_token, last_token) = (&self.tokens[0], &self.tokens[self.tokens.len() - 1]);
         set_positions[first_token.set_index].iter().any(|&start| {
+            unwind_if_cancelled();
             // The earliest occurrence of each token leaves the most slop for the following ones.
             let find_next = |previous: u32, [previous_token, token]: &[QueryToken; 2]| {
                 let min_position = previous + token.position - previous_token.position;
@@ -223,5 +225,24 @@ impl TokenQuery {
             self.boundary_set_index
                 .is_none_or(|index| find_position(index, min_position, max_position).is_none())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagevec_error::CancellationFlag;
+
+    use super::*;
+
+    #[test]
+    fn cancelled_phrase_stops_within_one_value() {
+        let operator = TokenOperator::Sequence { slop: 0 };
+        let query = TokenQuery::new(AnalyzerOptions::default(), operator, "0 0 total").unwrap();
+        let text = query.analyze_value(["total 0 0 0"]);
+        assert!(!query.matches_text(&text));
+        let flag = CancellationFlag::default();
+        flag.cancel_computation();
+        let match_text = std::panic::AssertUnwindSafe(|| flag.run_cancellable(|| query.matches_text(&text)));
+        assert!(std::panic::catch_unwind(match_text).is_err());
     }
 }

@@ -195,7 +195,10 @@ impl SegmentServer {
             let operation = &context.operation;
             let is_measured = !operation.has_bounded_tasks();
             // A short scan takes less time than a handoff to another thread and back.
-            let is_inline = is_short && (!is_measured || self.scheduler.has_inline_time());
+            // The size of a segment does not bound the time of a phrase, and only compute threads can be cancelled.
+            let is_inline = is_short
+                && !operation.get_filter().is_some_and(Filter::is_costly)
+                && (!is_measured || self.scheduler.has_inline_time());
             if is_inline
                 && !(reply.has_loaded
                     || operation.is_long()

@@ -69,6 +69,8 @@ pub enum HistoryRelation {
     Deleted,
     /// It was deleted after that version, and created again.
     Recreated,
+    /// The restore of a snapshot has undone that version.
+    RolledBack,
     /// Nothing proves that it ever had that version.
     Diverged,
 }
@@ -101,9 +103,19 @@ impl NamespaceRecord {
             HistoryRelation::Deleted
         } else if status.created_at_ms != self.current.metadata.created_at_ms {
             HistoryRelation::Recreated
+        } else if self.is_rolled_back(status) {
+            HistoryRelation::RolledBack
         } else {
             HistoryRelation::Successor
         }
+    }
+
+    fn is_rolled_back(&self, status: &BackupStatus) -> bool {
+        // The restore of a backup discards versions too, and then ends a range of skipped ones.
+        status.discarded_versions.iter().any(|discarded| {
+            discarded.contains(&self.version)
+                && status.history.skipped_versions.iter().all(|skipped| skipped.end != discarded.end)
+        })
     }
 
     /// Returns the content of a snapshot that the cluster has lost.

@@ -186,6 +186,15 @@ impl NamespaceRestore<'_> {
                  namespace: delete that and pass --undo-deletion, before the next backup replaces the {}",
                 self.record.describe_content()
             ),
+            Some(HistoryRelation::RolledBack) => {
+                let reason = format!(
+                    "the restore of a snapshot has returned it to a version before the backup; to undo that, delete it \
+                     and pass --undo-deletion, before the next backup replaces the {}",
+                    self.record.describe_content()
+                );
+                ensure!(!undoes_deletion, reason);
+                return Ok(format!("skipped, because {reason}"));
+            }
             _ => {}
         }
         let backup_checksum = xxh3_64(&seal("", self.record));

@@ -61,10 +61,10 @@ pub enum CellSpaces {
 
 pub type ColumnNames = BTreeSet<String>;
 
-/// Removes the case, the surrounding punctuation and the separators of words from a column name.
+/// Removes the case, the Unicode form, the punctuation and the spaces from a column name.
 pub fn normalize_name(name: &str) -> String {
-    let name = name.trim_matches(|character: char| !character.is_alphanumeric());
-    name.replace(|character: char| character.is_whitespace() || "_-.".contains(character), "").to_lowercase()
+    let name = icu_normalizer::ComposingNormalizerBorrowed::new_nfkc().normalize(name);
+    name.replace(|character: char| !character.is_alphanumeric(), "").to_lowercase()
 }
 
 /// Whether two column names differ at most as `id` and `_ID`, or `Date Sent` and `DATESENT` do.

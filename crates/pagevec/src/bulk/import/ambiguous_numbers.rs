@@ -17,7 +17,7 @@ static NUMBER: LazyLock<Regex> = LazyLock::new(|| {
 /// What spreadsheets, databases, R and Python write instead of a number.
 static PLACEHOLDER: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
-        r"[<(]?(nan|#?n[/.]?a\.?|null|none|nil)[>)]?|[-+]?inf(inity)?|\\n|#[a-z/0]+[!?]|[-–—?.#]+",
+        r"[<(]?(nan|#?n[/.]?a\.?|nat|null|none|nil)[>)]?|[-+]?inf(inity)?|\\n|#[a-z/0]+[!?]|[-–—?.#]+",
     )
 });
 static GROUPED_BY_POINT: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"-?[1-9]\d{0,2}\.\d{3}"));
@@ -53,13 +53,17 @@ fn has_only_placeholders_beside(texts: &[&str], has_type: impl Fn(&str) -> bool)
     for &text in texts {
         if has_type(text) {
             typed_count += 1;
-        } else if !PLACEHOLDER.is_match(text)
+        } else if !is_placeholder(text)
             && (text.contains(char::is_numeric) || *word.get_or_insert(text) != text)
         {
             return false;
         }
     }
     typed_count > 0 && (word.is_none() || typed_count as f64 >= MIN_TYPED_SHARE * texts.len() as f64)
+}
+
+pub fn is_placeholder(text: &str) -> bool {
+    PLACEHOLDER.is_match(text)
 }
 
 /// Returns whether the point of the number `text` can separate thousands.

@@ -9,7 +9,7 @@ use pagevec_index::{
 };
 use rustc_hash::FxHashMap;
 
-use super::column_checks::NewAttributes;
+use super::column_checks::{NewAttributes, infer_datetime_types};
 use super::distinct_ids::{DEFAULT_ID_MEMORY_BYTES, DistinctIdCounter};
 use super::partitions::Partitions;
 use super::row_numbers::RowNumbering;
@@ -163,7 +163,7 @@ impl PartBuilder {
                 .retain(|name, attribute| declared.attributes.get(name) != Some(attribute));
         }
         convert_texts(&mut chunk, self.schema.as_ref(), &self.types, &mut file.decimal_point_columns)?;
-        let types = self.types.choose_types(
+        let mut types = self.types.choose_types(
             self.schema.as_ref(),
             std::mem::take(&mut chunk.schema),
             &chunk.rows.attributes,
@@ -173,7 +173,14 @@ impl PartBuilder {
         }
         self.partitions.add_attributes(path, &mut chunk, &self.options, &types, &self.types.schema.typed)?;
         if !file.is_export {
-            self.new_attributes.check_chunk(&chunk, &file.header_names, self.schema.as_ref(), &self.types)?;
+            infer_datetime_types(&chunk.rows.attributes, &mut types);
+            self.new_attributes.check_chunk(
+                &chunk,
+                &file.header_names,
+                self.schema.as_ref(),
+                &types,
+                &self.types,
+            )?;
         }
         let Chunk { mut rows, has_ids, locations, column_names, input_bytes, .. } = chunk;
         self.column_names.extend(column_names);

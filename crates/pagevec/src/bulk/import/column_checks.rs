@@ -4,16 +4,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use anyhow::bail;
-use pagevec_index::{ScalarType, Schema, Value};
+use pagevec_index::{Attributes, ScalarType, Schema, SchemaUpdate, Value};
 use regex::Regex;
 
+use super::ambiguous_numbers::is_placeholder;
 use super::datetime_format::{is_zero_date, parse_formatted_datetime};
+use super::text_types::parse_literal;
 use super::types::TypeOptions;
 use crate::bulk::formats::{Chunk, ColumnNames, get_excerpt, normalize_name};
 
-/// Its characters sort in the order of time, so it can remain a string.
-static ISO_DATE: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r"^\d{4}-\d\d-\d\d($|[T ])").expect("the pattern is valid"));
+/// The distinct values of each kind that [`TextCounts`] tells apart.
+const MAX_DISTINCT_TEXT_COUNT: usize = 16;
+
+/// Its characters sort in the order of time, also against the operands of the SDKs, so it can remain a string.
+static SORTABLE_DATE: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^\d{4}-\d\d-\d\d(T\d\d(:\d\d)*([.,]\d+)?(Z|\+00(:?00)?)?)?$").expect("the pattern is valid")
+});
+/// An ISO 8601 or SQL date, and optionally a time and an offset.
+static ISO_TIME: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d([.,]\d+)?)? ?(Z|[-+]\d\d(:?\d\d)?)?)?$")
+        .expect("the pattern is valid")
+});
 /// A date in a common notation, and optionally a time.
 static LOCAL_DATE: LazyLock<Regex> = LazyLock::new(|| {
     let day = r"(0?[1-9]|[12]\d|3[01])";
@@ -45,13 +56,54 @@ static LOCAL_DATE: LazyLock<Regex> = LazyLock::new(|| {
 
 /// The new and the string attributes of an import that `--schema` does not declare.
 #[derive(Default)]
-pub struct NewAttributes(BTreeMap<String, DateCounts>);
+pub struct NewAttributes(BTreeMap<String, TextCounts>);
 
 /// The values of one attribute in all chunks so far.
 #[derive(Default)]
-struct DateCounts {
-    date_count: usize,
-    other_count: usize,
+struct TextCounts {
+    dates: TextCount,
+    others: TextCount,
+    /// Whether this import has added the attribute, and all its values are placeholders.
+    has_only_placeholders: bool,
+}
+
+#[derive(Default)]
+struct TextCount {
+    value_count: usize,
+    distinct_texts: BTreeSet<String>,
+}
+
+impl TextCount {
+    fn add_text(&mut self, text: &str) {
+        self.value_count += 1;
+        if self.distinct_texts.len() < MAX_DISTINCT_TEXT_COUNT && !self.distinct_texts.contains(text) {
+            self.distinct_texts.insert(text.to_owned());
+        }
+    }
+}
+
+impl TextCounts {
+    /// A sparse column repeats a few words, such as `open`, for its missing dates.
+    fn has_mostly_dates(&self) -> bool {
+        self.dates.value_count >= self.others.value_count
+            || self.dates.distinct_texts.len() > self.others.distinct_texts.len()
+    }
+}
+
+/// Adds to `types` the attributes of `rows` that it lacks and that hold only ISO 8601 or SQL times, of which one would
+/// not sort as a string. pandas, Polars, DuckDB and PostgreSQL write a space before the time.
+pub fn infer_datetime_types(rows: &[Attributes], types: &mut SchemaUpdate) {
+    let names = rows.iter().flat_map(|row| row.iter().map(|(name, _)| name));
+    let untyped_names = BTreeSet::from_iter(names.filter(|name| !types.attributes.contains_key(*name)));
+    for name in untyped_names {
+        let values = || rows.iter().filter_map(|row| row.get(name));
+        let is_time = |value: &Value| matches!(value, Value::Text(text) if LOCAL_DATE.is_match(text) && ISO_TIME.is_match(text));
+        if values().all(is_time)
+            && values().flat_map(Value::list_strings).any(|text| !SORTABLE_DATE.is_match(text))
+        {
+            types.attributes.insert(name.to_owned(), ScalarType::Datetime.into());
+        }
+    }
 }
 
 impl NewAttributes {
@@ -61,6 +113,7 @@ impl NewAttributes {
         chunk: &Chunk,
         header_names: &ColumnNames,
         schema: Option<&Schema>,
+        types: &SchemaUpdate,
         options: &TypeOptions,
     ) -> anyhow::Result<()> {
         let new_names = check_new_names(chunk, header_names, schema, options)?;
@@ -71,10 +124,21 @@ impl NewAttributes {
                 && attribute.filterable
                 && !options.schema.typed.attributes.contains_key(*name)
         });
-        for name in strings.map(|(name, _)| name.as_str()).chain(new_names) {
+        for (name, _) in strings {
             self.0.entry(name.to_owned()).or_default();
         }
-        self.0.iter_mut().try_for_each(|(name, counts)| check_date_texts(chunk, name, counts, options))
+        for name in new_names {
+            if types.attributes.get(name).is_none_or(|it| it.attribute_type.scalar != ScalarType::Datetime) {
+                self.0.insert(
+                    name.to_owned(),
+                    TextCounts { has_only_placeholders: true, ..TextCounts::default() },
+                );
+            }
+        }
+        self.0.iter_mut().try_for_each(|(name, counts)| {
+            check_placeholder_type(chunk, name, counts)?;
+            check_date_texts(chunk, name, counts, options)
+        })
     }
 }
 
@@ -110,11 +174,40 @@ fn check_new_names<'a>(
     Ok(new_names)
 }
 
+/// Fails if the placeholders of earlier chunks have made the attribute `name` a string, and `chunk` has its numbers.
+fn check_placeholder_type(chunk: &Chunk, name: &str, counts: &mut TextCounts) -> anyhow::Result<()> {
+    if !counts.has_only_placeholders {
+        return Ok(());
+    }
+    let values =
+        chunk.rows.attributes.iter().enumerate().filter_map(|(index, row)| Some((index, row.get(name)?)));
+    let mut first_literal = None;
+    for (index, value) in values {
+        match value {
+            Value::Text(text) if text.trim().is_empty() || is_placeholder(text.trim()) => {}
+            Value::Text(text) if chunk.is_untyped && parse_literal(text.trim()).is_some() => {
+                first_literal.get_or_insert((index, text));
+            }
+            _ => {
+                counts.has_only_placeholders = false;
+                return Ok(());
+            }
+        }
+    }
+    let Some((index, text)) = first_literal else { return Ok(()) };
+    bail!(
+        "{}: column {name:?} has placeholders such as NULL beside values such as {:?}, which would all be strings; leave \
+         missing values empty, or declare the type, as in --schema '{{{name:?}: \"string\"}}'",
+        chunk.locations.describe_row(index),
+        get_excerpt(text)
+    )
+}
+
 /// Fails if most values of the attribute `name` are dates that a range filter would compare by their characters.
 fn check_date_texts(
     chunk: &Chunk,
     name: &str,
-    counts: &mut DateCounts,
+    counts: &mut TextCounts,
     options: &TypeOptions,
 ) -> anyhow::Result<()> {
     let mut first_local_date = None;
@@ -122,20 +215,20 @@ fn check_date_texts(
         for value in row.get(name).into_iter().flat_map(Value::get_elements) {
             let Value::Text(text) = value else { return Ok(()) };
             let text = text.trim();
-            if ISO_DATE.is_match(text) {
-                counts.date_count += 1;
+            if SORTABLE_DATE.is_match(text) {
+                counts.dates.add_text(text);
             } else if LOCAL_DATE.is_match(text)
                 || !matches!(parse_formatted_datetime(&options.datetime_formats, text), Ok(None))
             {
-                counts.date_count += 1;
+                counts.dates.add_text(text);
                 first_local_date.get_or_insert((index, text));
-            } else if !text.is_empty() && !is_zero_date(text) {
-                counts.other_count += 1;
+            } else if !text.is_empty() && !is_zero_date(text) && !is_placeholder(text) {
+                counts.others.add_text(get_excerpt(text));
             }
         }
     }
     match first_local_date {
-        Some((index, text)) if counts.date_count >= counts.other_count => bail!(
+        Some((index, text)) if counts.has_mostly_dates() => bail!(
             "{}: column {name:?} has dates such as {:?}, which filters would compare as text; pass --schema \
              '{{{name:?}: \"datetime\"}}' and a --datetime-format such as %m/%d/%Y, or declare the type \"string\"",
             chunk.locations.describe_row(index),

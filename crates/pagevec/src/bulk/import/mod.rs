@@ -12,6 +12,7 @@ mod datetime_format;
 mod distinct_ids;
 mod files;
 mod job;
+mod list_cells;
 mod partitions;
 mod parts;
 mod receipts;

@@ -7,6 +7,7 @@ use pagevec_index::{AttributeType, Attributes, ID_FIELD, IdType, RowId, ScalarTy
 
 use super::ambiguous_numbers::{find_ambiguous_cell, may_group_by_point};
 use super::datetime_format::parse_formatted_datetime;
+use super::list_cells::{find_ambiguous_list, parse_python_list};
 use super::types::TypeOptions;
 use crate::bulk::formats::{Chunk, get_excerpt, parse_json_value};
 
@@ -27,10 +28,11 @@ pub fn parse_scalar(text: &str, scalar: ScalarType) -> Option<Value> {
     }
 }
 
-/// Parses a boolean, or a JSON number or array. `007`, `+49` and an integer of more than 64 bits are codes, not numbers.
+/// Parses a boolean, a JSON number or array, or a Python list of strings. `007`, `+49` and an integer of more than 64 bits are codes, not numbers.
 pub fn parse_literal(text: &str) -> Option<Value> {
     match text.as_bytes().first()? {
-        b'-' | b'0'..=b'9' | b'[' => parse_json_value(text)
+        b'[' => parse_json_value(text).ok().flatten().or_else(|| parse_python_list(text)),
+        b'-' | b'0'..=b'9' => parse_json_value(text)
             .ok()?
             .filter(|value| !matches!(value, Value::Float(_)) || text.contains(['.', 'e', 'E'])),
         _ => parse_scalar(text, ScalarType::Bool),
@@ -177,8 +179,14 @@ fn infer_column(chunk: &mut Chunk, name: &str) -> anyhow::Result<()> {
             get_excerpt(texts[index])
         );
     }
-    let Some(values) = texts.into_iter().map(parse_literal).collect::<Option<Vec<_>>>() else {
-        return Ok(());
+    let Some(values) = texts.iter().copied().map(parse_literal).collect::<Option<Vec<_>>>() else {
+        let Some(index) = find_ambiguous_list(&texts) else { return Ok(()) };
+        bail!(
+            "{}: column {name:?} looks like lists, such as {:?}, but not all are JSON arrays; write values like [\"a\", \"b\"] \
+             and leave missing ones empty, or pass --schema '{{{name:?}: \"string\"}}' if they are text",
+            chunk.locations.describe_row(row_indexes[index]),
+            get_excerpt(texts[index])
+        );
     };
     let values = Vec::from_iter(row_indexes.into_iter().zip(values));
     let shapes = BTreeSet::from_iter(values.iter().map(|(_, value)| value.is_array()));

@@ -92,6 +92,7 @@ async fn dates_that_do_not_sort_as_text_need_a_declared_type() {
         "2020. január 2.",
         "2 Ocak 2020",
         "10:00 1/2/2020",
+        "2020-01-02 09:00 PM",
     ] {
         for file in
             [create_column_file(&[date]), create_rows_file(&[&format!(r#""a":["{date}"]"#)])[0].clone()]
@@ -104,7 +105,8 @@ async fn dates_that_do_not_sort_as_text_need_a_declared_type() {
     }
     for text in [
         "2020-01-02",
-        "2020-01-02 10:00:00",
+        "2020-01-02T10:00:00",
+        "2020-01-02 Minutes",
         "1.2.20",
         "10.0.0.1",
         "3/4",
@@ -121,6 +123,77 @@ async fn dates_that_do_not_sort_as_text_need_a_declared_type() {
     let subjects = ["Budget", "Re: 1/2/2020", "1/2/2020"];
     let expected = subjects.iter().enumerate().map(|(id, subject)| json!({"id": id, "a": subject}));
     assert_rows(&[create_column_file(&subjects)], "", expected.collect()).await;
+}
+
+#[tokio::test]
+async fn sparse_dates_need_a_declared_type() {
+    for placeholder in ["NULL", r"\N", "N/A", "NaT", "still open"] {
+        let cells = [placeholder, placeholder, placeholder, "12/31/2015", placeholder, "03/04/2024"];
+        assert_refused(&[create_column_file(&cells)], "", "has dates such as").await;
+    }
+    let directories = ["Inbox", "Sent", "Inbox", "01.02.2020", "Sent", "01.02.2020"];
+    let expected = directories.iter().enumerate().map(|(id, name)| json!({"id": id, "a": name}));
+    assert_rows(&[create_column_file(&directories)], "", expected.collect()).await;
+}
+
+#[tokio::test]
+async fn iso_times_that_do_not_sort_as_text_become_datetimes_or_are_refused() {
+    let expected = json!([{"id": 0, "a": "2020-01-02T07:00:00.000Z"}]);
+    for time in ["2020-01-02 07:00:00", "2020-01-02 07:00:00+00", "2020-01-01T23:00:00-08:00"] {
+        assert_rows(&[create_column_file(&[time])], "", expected.clone()).await;
+        assert_rows(&create_rows_file(&[&format!(r#""a":"{time}""#)]), "", expected.clone()).await;
+        assert_rows(
+            &[create_column_file(&[time])],
+            r#"--schema={"a":"string"}"#,
+            json!([{"id": 0, "a": time}]),
+        )
+        .await;
+        assert_refused(&[create_parquet_file(StringArray::from(vec![time]))], "", "has dates such as").await;
+        assert_refused(&[create_column_file(&["NULL", time])], "", "has dates such as").await;
+    }
+}
+
+#[tokio::test]
+async fn a_list_in_a_csv_cell_becomes_an_array_or_is_refused() {
+    for cell in [r#"['a, b', "it's"]"#, r#"['a, b' "it's"]"#] {
+        let files = [create_column_file(&[&format!("\"{}\"", cell.replace('"', "\"\"")), "[]"])];
+        assert_rows(&files, "", json!([{"id": 0, "a": ["a, b", "it's"]}, {"id": 1, "a": []}])).await;
+    }
+    for cell in [
+        "[privileged, hold]",
+        "[hold]",
+        "['a b', c]",
+        r"['a\tb']",
+        "{privileged,hold}",
+        "{hold}",
+        "{'a', 'b'}",
+    ] {
+        let files = [create_column_file(&[cell, "NULL"])];
+        assert_refused(&files, "", r#"column "a" looks like lists"#).await;
+        assert_eq!(read_one_chunk(&files, json!({"a": "string"})).await.unwrap()[0]["a"], cell);
+    }
+    for cell in ["{3F2504E0-4F89-11D3-9A0C-0305E82C3301}", "{'a': 1, 'b': 2}", "[EXT] Re: [draft]", "{}"] {
+        assert_rows(&[create_column_file(&[cell])], "", json!([{"id": 0, "a": cell}])).await;
+    }
+}
+
+#[tokio::test]
+async fn placeholders_in_the_first_file_do_not_make_numbers_strings() {
+    let create_files = |cell: &str| {
+        [create_column_file(&["NULL"]), create_file("b.csv", &format!("vector,a\n[1],{cell}\n"))]
+    };
+    for cell in ["9", "true"] {
+        assert_refused(&create_files(cell), "", "has placeholders such as NULL").await;
+    }
+    assert_rows(&create_files("007"), "", json!([{"id": 0, "a": "NULL"}, {"id": 1, "a": "007"}])).await;
+}
+
+#[tokio::test]
+async fn inner_punctuation_and_the_unicode_form_do_not_split_an_attribute() {
+    for names in [["Attorney Client", "Attorney/Client"], ["gesch\u{fc}tzt", "geschu\u{308}tzt"]] {
+        let files = names.map(|name| create_file("a.csv", &format!("id,vector,{name}\n1,[1],x\n")));
+        assert_refused(&files, "", "only in case or punctuation").await;
+    }
 }
 
 #[tokio::test]

@@ -178,8 +178,7 @@ async fn directory_names_supply_attributes() {
         "out/year=__HIVE_DEFAULT_PARTITION__/code=007/0.jsonl",
     ]
     .map(|name| rename_file(&file, name));
-    let expected =
-        json!([{"id": 0, "year": 2024, "code": "12", "at": "2024-05-06 07:08:09"}, {"id": 1, "code": "007"}]);
+    let expected = json!([{"id": 0, "year": 2024, "code": "12", "at": "2024-05-06T07:08:09.000Z"}, {"id": 1, "code": "007"}]);
     assert_rows(&files, "", expected).await;
     let expected = json!([{"id": 0, "code": 12, "at": "2024-05-06T07:08:09.000Z"}, {"id": 1, "code": 7}]);
     assert_rows(&files, r#"--schema {"code":"uint","at":"datetime"} --exclude-column year"#, expected).await;

@@ -31,6 +31,28 @@ async fn a_restore_fails_for_a_namespace_that_was_created_again_but_not_after_th
 }
 
 #[tokio::test]
+async fn a_restore_fails_for_a_namespace_that_a_snapshot_has_rolled_back() {
+    let (source, directory) = (Deployment::start_empty().await, create_directory());
+    source.write_rows("docs", json!({"upsert_rows": create_rows(0..10)})).await;
+    source.create_snapshot("hold").await;
+    source.write_rows("docs", json!({"upsert_rows": create_rows(10..20)})).await;
+    run_backup(&source, &directory).await;
+    let expected = source.read_content().await;
+    // In the second round, the snapshot is that of the backup.
+    for _ in 0..2 {
+        source.send_keyed_request(Method::POST, "/v1/namespaces/docs/snapshots/hold/restore").await;
+        let message = expect_failure(source.create_command("restore", &directory).args(UNDO_FLAGS)).await;
+        assert!(message.contains("docs: the restore of a snapshot has returned it"), "{message}");
+        source.release_snapshot("hold").await;
+        source.delete_namespace("docs").await;
+        for _ in 0..2 {
+            expect_success(source.create_command("restore", &directory).args(UNDO_FLAGS)).await;
+        }
+        assert!(source.read_content().await == expected);
+    }
+}
+
+#[tokio::test]
 async fn a_restore_that_a_deletion_has_abandoned_fails() {
     let (source, directory) = (Deployment::start_empty().await, create_directory());
     source.write_rows("docs", json!({"upsert_rows": create_rows(0..10)})).await;

@@ -1,0 +1,13 @@
+# `CO2` misses `CO₂`
+
+Open.
+
+**Found by.** A model tester of the clients.
+
+**Symptom.** Texts that are equal in NFKC, or without a zero-width space, did not match if they divide into other words.
+
+**Cause.** [The analyzer](../analyzer-revisions.md) normalizes each word after the segmentation, so that `Acme™` matches `Acme`.
+
+**Option not tried.** A further revision that indexes both forms where they differ.
+
+**Test.** `test_a_word_with_a_subscript_matches_its_normal_form`, an expected failure.
