@@ -5,7 +5,9 @@
 
 mod catalog;
 mod cleanup;
+mod comparison;
 mod destination;
+mod external_sort;
 mod files;
 mod index;
 mod namespace_backup;

@@ -1,7 +1,6 @@
 //! The backup of one namespace: an export of each changed version, which transfers only the rows that no pack has.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use anyhow::ensure;
 use bytes::Bytes;
@@ -12,11 +11,14 @@ use reqwest::Method;
 use roaring::RoaringBitmap;
 use serde_json::json;
 
+use super::comparison::{MissingRows, RowComparison};
 use super::destination::BackupContext;
 use super::files::is_disk_full;
 use super::get_unix_time_ms;
 use super::index::{HistoryRelation, NamespaceRecord, RowSet, VersionRecord, is_same_snapshot};
-use super::packs::{PackWriter, RowLocator, StoredPack, compute_content_hashes, warn_of_unreadable_pack};
+use super::packs::{
+    PackWriter, StoredPack, begin_comparison, compute_content_hashes, warn_of_unreadable_pack,
+};
 use super::routes::RecordBackupRequest;
 use crate::bulk::export::begin_export;
 use crate::bulk::node_pool::{format_namespace_path, is_not_found};
@@ -73,14 +75,6 @@ struct NamespaceBackup<'a> {
     packs: BTreeMap<String, StoredPack>,
     /// The rows of `packs` that an export has had so far.
     used_rows: RowSet,
-}
-
-/// One part of an export.
-struct ComparedPart {
-    /// The rows that packs have.
-    stored_rows: RowSet,
-    new_rows: RowBatch,
-    new_hashes: Vec<u128>,
 }
 
 impl NamespaceBackup<'_> {
@@ -269,24 +263,31 @@ impl NamespaceBackup<'_> {
         let context = self.context;
         let selection_path = &format!("{job_path}/selection");
         let SelectionResponse { export, .. } = context.pool.post_json(selection_path, &json!({})).await?;
-        let locator = Arc::new(RowLocator::read_locations(&context.directory, &self.packs).await?);
+        let comparison = begin_comparison(&context.directory, &self.packs).await?;
+        let (mut rows, parts) = if comparison.has_packs() {
+            let comparison = add_parts(context, selection_path, export.part_count, comparison).await?;
+            let (stored_rows, missing_rows) = comparison.join_rows().await?;
+            (stored_rows, missing_rows.map_ok(|rows| (rows.part_index, Some(rows))).left_stream())
+        } else {
+            let parts = (0..export.part_count).map(|part_index| Ok((part_index, None)));
+            (RowSet::new(), futures::stream::iter(parts).right_stream())
+        };
+        for (pack_name, positions) in &rows {
+            *self.used_rows.entry(pack_name.clone()).or_default() |= positions;
+        }
         let progress = start_progress_bar("backing up", PARTS_TEMPLATE, export.part_count.into());
-        let parts = futures::stream::iter(0..export.part_count)
-            .map(|part_index| compare_part(context, selection_path, part_index, locator.clone()));
-        let mut parts = std::pin::pin!(parts.buffer_unordered(context.concurrency));
+        let downloads = parts.map_ok(|(part_index, missing_rows)| {
+            progress.set_position(part_index.into());
+            download_rows(context, selection_path, part_index, missing_rows)
+        });
+        let mut downloads = std::pin::pin!(downloads.try_buffer_unordered(context.concurrency));
         let mut writer = self.create_pack_writer();
-        let mut rows = RowSet::new();
         let transfer = async {
-            while let Some(ComparedPart { stored_rows, new_rows, new_hashes }) = parts.try_next().await? {
-                for (pack_name, positions) in stored_rows {
-                    *self.used_rows.entry(pack_name.clone()).or_default() |= &positions;
-                    *rows.entry(pack_name).or_default() |= positions;
-                }
+            while let Some((new_rows, new_hashes)) = downloads.try_next().await? {
                 if !new_rows.is_empty() {
                     let (pack_name, positions) = writer.append_rows(new_rows, new_hashes).await?;
                     rows.entry(pack_name).or_default().insert_range(positions);
                 }
-                progress.inc(1);
             }
             anyhow::Ok(())
         };
@@ -371,54 +372,54 @@ async fn hash_rows(rows: RowBatch) -> anyhow::Result<(RowBatch, Vec<u128>)> {
     .await
 }
 
-/// Downloads the digests of a part, and then its rows that `locator` lacks.
-async fn compare_part(
+async fn download_part(
     context: &BackupContext,
     selection_path: &str,
     part_index: u32,
-    locator: Arc<RowLocator>,
-) -> anyhow::Result<ComparedPart> {
-    let path = &format!("{selection_path}/parts/{part_index}");
-    let download_part = async |output, row_indexes| {
-        let side = VersionSide::default();
-        let request =
-            SelectionPartRequest { selection: json!({}), since_version: None, side, output, row_indexes };
-        let body = Bytes::from(serde_json::to_vec(&request)?);
-        context
-            .pool
-            .send_request(async |client| client.send_bytes(Method::POST, path, body.clone()).await)
-            .await
-    };
-    let download_rows = async |row_indexes| {
-        let body = download_part(PartOutput::Rows, row_indexes).await?;
-        run_blocking(move || Ok(RowBatch::decode(&body)?)).await
-    };
-    if locator.is_empty() {
-        let (new_rows, new_hashes) = hash_rows(download_rows(None).await?).await?;
-        return Ok(ComparedPart { stored_rows: RowSet::new(), new_rows, new_hashes });
+    output: PartOutput,
+    row_indexes: Option<Vec<u32>>,
+) -> anyhow::Result<Bytes> {
+    let (path, side) = (&format!("{selection_path}/parts/{part_index}"), VersionSide::default());
+    let request =
+        SelectionPartRequest { selection: json!({}), since_version: None, side, output, row_indexes };
+    let body = Bytes::from(serde_json::to_vec(&request)?);
+    context.pool.send_request(async |client| client.send_bytes(Method::POST, path, body.clone()).await).await
+}
+
+/// Adds the digests of each part of an export to `comparison`.
+async fn add_parts(
+    context: &BackupContext,
+    selection_path: &str,
+    part_count: u32,
+    mut comparison: RowComparison,
+) -> anyhow::Result<RowComparison> {
+    let progress = start_progress_bar("comparing", PARTS_TEMPLATE, part_count.into());
+    let downloads = futures::stream::iter(0..part_count).map(async |part_index| {
+        let body = download_part(context, selection_path, part_index, PartOutput::Digests, None).await?;
+        anyhow::Ok((part_index, decode_digests(&body)?.iter().map(|digest| digest.content_hash).collect()))
+    });
+    let mut downloads = std::pin::pin!(downloads.buffer_unordered(context.concurrency));
+    while let Some((part_index, content_hashes)) = downloads.try_next().await? {
+        comparison = comparison.add_part(part_index, content_hashes).await?;
+        progress.inc(1);
     }
-    let digests = download_part(PartOutput::Digests, None).await?;
-    let (stored_rows, missing_rows) = run_blocking(move || {
-        let mut stored_rows = BTreeMap::<&str, RoaringBitmap>::new();
-        let mut missing_rows = Vec::new();
-        for (digest, row_index) in decode_digests(&digests)?.iter().zip(0..) {
-            match locator.find_row(digest.content_hash) {
-                Some((pack_name, position)) => _ = stored_rows.entry(pack_name).or_default().insert(position),
-                None => missing_rows.push((row_index, digest.content_hash)),
-            }
-        }
-        Ok((
-            stored_rows.into_iter().map(|(name, positions)| (name.to_owned(), positions)).collect(),
-            missing_rows,
-        ))
-    })
-    .await?;
-    let (row_indexes, expected_hashes): (Vec<u32>, Vec<u128>) = missing_rows.into_iter().unzip();
-    let rows = match row_indexes.is_empty() {
-        true => RowBatch::default(),
-        false => download_rows(Some(row_indexes)).await?,
-    };
-    let (new_rows, new_hashes) = hash_rows(rows).await?;
-    ensure!(new_hashes == expected_hashes, "the rows of {path} differ from their digests");
-    Ok(ComparedPart { stored_rows, new_rows, new_hashes })
+    Ok(comparison)
+}
+
+/// Downloads `missing_rows`, or else all rows of the part, and returns them with their content hashes.
+async fn download_rows(
+    context: &BackupContext,
+    selection_path: &str,
+    part_index: u32,
+    missing_rows: Option<MissingRows>,
+) -> anyhow::Result<(RowBatch, Vec<u128>)> {
+    let (row_indexes, expected_hashes) =
+        missing_rows.map(|rows| (rows.row_indexes, rows.content_hashes)).unzip();
+    let body = download_part(context, selection_path, part_index, PartOutput::Rows, row_indexes).await?;
+    let (rows, hashes) = hash_rows(run_blocking(move || Ok(RowBatch::decode(&body)?)).await?).await?;
+    ensure!(
+        expected_hashes.is_none_or(|expected_hashes| hashes == expected_hashes),
+        "the rows of {selection_path}/parts/{part_index} differ from their digests"
+    );
+    Ok((rows, hashes))
 }

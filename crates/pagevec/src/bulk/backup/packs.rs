@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::comparison::{RowComparison, SORT_MEMORY_BYTES};
 use crate::bulk::export::OutputDirectory;
 use crate::bulk::run_blocking;
 use crate::output::eprint_line;
@@ -22,7 +23,9 @@ use crate::output::eprint_line;
 /// A pack is stored once its rows reach this size. A purge rewrites whole packs.
 const MIN_PACK_BYTES: usize = 16 << 20;
 const PARALLEL_WRITE_COUNT: usize = 4;
-const PARALLEL_DIGEST_READ_COUNT: usize = 32;
+const PARALLEL_DIGEST_READ_COUNT: u64 = 32;
+/// A pack of small rows has megabytes of digests.
+const PARALLEL_DIGEST_READ_BYTES: u64 = 8 << 20;
 pub const ROWS_SUFFIX: &str = ".rows";
 pub const DIGESTS_SUFFIX: &str = ".digests";
 
@@ -82,59 +85,23 @@ impl PackDigests {
     }
 }
 
-/// Takes 24 bytes, because an array needs no alignment.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct RowLocation {
-    content_hash: [u8; 16],
-    pack_index: u32,
-    position: u32,
-}
-
-/// Finds the rows of some packs by their content hashes.
-pub struct RowLocator {
-    pack_names: Vec<String>,
-    /// Sorted.
-    locations: Vec<RowLocation>,
-}
-
-impl RowLocator {
-    /// Reads the digests of `packs`. The rows of an unreadable file count as missing.
-    pub async fn read_locations(
-        directory: &OutputDirectory,
-        packs: &BTreeMap<String, StoredPack>,
-    ) -> anyhow::Result<Self> {
-        let mut locations =
-            Vec::with_capacity(packs.values().map(|stored| stored.pack.row_count as usize).sum());
-        let reads = futures::stream::iter(packs)
-            .map(|(name, stored)| PackDigests::read_digests(directory, name, stored.digest_bytes));
-        let mut reads = reads.buffered(PARALLEL_DIGEST_READ_COUNT).zip(futures::stream::iter(0..));
-        while let Some((digests, pack_index)) = reads.next().await {
-            let Ok(digests) = digests.inspect_err(warn_of_unreadable_pack) else { continue };
-            locations.extend(digests.content_hashes.iter().zip(0..).map(|(hash, position)| RowLocation {
-                content_hash: hash.to_le_bytes(),
-                pack_index,
-                position,
-            }));
+/// Returns a comparison with the rows of `packs`. The rows of an unreadable file count as missing.
+pub async fn begin_comparison(
+    directory: &OutputDirectory,
+    packs: &BTreeMap<String, StoredPack>,
+) -> anyhow::Result<RowComparison> {
+    let mut comparison = RowComparison::new(SORT_MEMORY_BYTES);
+    let max_digest_bytes = packs.values().map(|stored| stored.digest_bytes).fold(1, u64::max);
+    let read_count = (PARALLEL_DIGEST_READ_BYTES / max_digest_bytes).clamp(1, PARALLEL_DIGEST_READ_COUNT);
+    let reads = futures::stream::iter(packs)
+        .map(|(name, stored)| PackDigests::read_digests(directory, name, stored.digest_bytes));
+    let mut reads = reads.buffered(read_count as usize).zip(futures::stream::iter(packs.keys()));
+    while let Some((digests, name)) = reads.next().await {
+        if let Ok(digests) = digests.inspect_err(warn_of_unreadable_pack) {
+            comparison = comparison.add_pack(name, digests.content_hashes).await?;
         }
-        let pack_names = packs.keys().cloned().collect();
-        run_blocking(move || {
-            locations.sort_unstable();
-            Ok(Self { pack_names, locations })
-        })
-        .await
     }
-
-    pub fn is_empty(&self) -> bool {
-        self.locations.is_empty()
-    }
-
-    /// Returns the name of a pack with the row, and its position there.
-    pub fn find_row(&self, content_hash: u128) -> Option<(&str, u32)> {
-        let key = content_hash.to_le_bytes();
-        let index = self.locations.binary_search_by_key(&key, |location| location.content_hash).ok()?;
-        let RowLocation { pack_index, position, .. } = self.locations[index];
-        Some((&self.pack_names[pack_index as usize], position))
-    }
+    Ok(comparison)
 }
 
 /// A pack of which both files exist.

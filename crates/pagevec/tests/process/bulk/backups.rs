@@ -4,6 +4,8 @@ mod erasure;
 mod failures;
 mod fault_points;
 mod histories;
+#[cfg(target_os = "linux")]
+mod memory;
 mod model;
 mod support;
 
