@@ -8,7 +8,9 @@ use pagevec_storage::{Store, VERSIONING_MESSAGE};
 
 use crate::head::HeadReader;
 use crate::namespace::{NamespaceRegistry, check_namespace_name};
-use crate::state::{Head, create_missing_namespace_error, find_import, find_snapshot};
+use crate::state::{
+    Head, Manifest, Run, create_missing_namespace_error, find_import, find_snapshot, list_committed_imports,
+};
 use crate::versions::VersionCache;
 use crate::write::{CommitClient, DELETION_SNAPSHOT_PREFIX, MAX_SNAPSHOT_NAME_LENGTH, RetentionChange};
 
@@ -69,6 +71,60 @@ impl PurgeStatus {
             blocking_import_ids: job_ids.filter(|&id| find_import(head, id).is_ok()).collect(),
             bucket_retention: head.purge.is_blocked_by_versioning.then_some(VERSIONING_MESSAGE),
         }
+    }
+}
+
+/// What the indexers are doing for a purge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PurgePhase {
+    /// The log has writes from before the purge.
+    Flushing,
+    /// Runs or splitters derive from purged rows.
+    Rewriting,
+    /// A restore, or an import that was committed before the purge, is not published.
+    Importing,
+    /// The replaced objects are being deleted.
+    Collecting,
+}
+
+/// The work that remains until a purge is complete or blocked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PurgeProgress {
+    /// The earliest phase that is unfinished.
+    pub phase: PurgePhase,
+    /// The live rows of the runs that must be rewritten. It is unknown if the manifest is unreadable.
+    pub remaining_row_count: Option<u64>,
+}
+
+impl PurgeProgress {
+    fn new(head: &Head, manifest: Option<&Manifest>) -> Self {
+        let is_purged = |version: u64| version <= head.purge.requested_version;
+        let needs_rewrite = |run: &&Run| {
+            run.deletes.get_oldest_version().is_some_and(is_purged) || run.info.has_older_basis()
+        };
+        let remaining_row_count = manifest
+            .map(|manifest| manifest.runs.iter().filter(needs_rewrite).map(Run::get_live_count).sum());
+        let has_purged_rows = |manifest: &Manifest| {
+            let mut splitters = manifest
+                .regions
+                .values()
+                .filter(|region| region.splitter_id.and(region.get_oldest_delete_ms()).is_some());
+            manifest.runs.iter().any(|run| needs_rewrite(&run))
+                || splitters.any(|region| is_purged(region.oldest_delete_version))
+        };
+        let phase = if head.find_oldest_logged_version().is_some_and(is_purged) {
+            PurgePhase::Flushing
+        } else if manifest.is_none_or(has_purged_rows) {
+            PurgePhase::Rewriting
+        } else if head.restore.is_some()
+            || list_committed_imports(head).any(|(_, commit)| is_purged(commit.version))
+        {
+            PurgePhase::Importing
+        } else {
+            PurgePhase::Collecting
+        };
+        Self { phase, remaining_row_count }
     }
 }
 
@@ -234,9 +290,30 @@ impl RetentionService {
 
     /// Returns the progress of the purges, also after the deletion of the namespace. Fails if `name` has no head.
     pub async fn get_purge_status(&self, name: &str) -> Result<PurgeStatus> {
-        let head = self.confirm_head(name).await?;
-        (head.version > 0)
-            .then(|| PurgeStatus::new(&head))
+        Ok(PurgeStatus::new(&*self.confirm_existing_head(name).await?))
+    }
+
+    /// Like [`Self::get_purge_status`], with the remaining work if the indexers have any.
+    pub async fn get_purge_progress(&self, name: &str) -> Result<(PurgeStatus, Option<PurgeProgress>)> {
+        let head = self.confirm_existing_head(name).await?;
+        let mut progress = None;
+        if head.purge.proof.purged_version < head.purge.requested_version {
+            let loaded = self.version_cache.get_loaded_version(&*self.namespaces.open(name)?);
+            progress =
+                Some(match loaded.filter(|loaded| loaded.index.manifest_id == head.get_manifest_id()) {
+                    Some(loaded) => PurgeProgress::new(&head, Some(&loaded.index.manifest)),
+                    None => {
+                        let manifest = self.version_cache.read_manifest(name, head.get_manifest_id()).await;
+                        PurgeProgress::new(&head, manifest.ok().as_ref())
+                    }
+                });
+        }
+        Ok((PurgeStatus::new(&head), progress))
+    }
+
+    async fn confirm_existing_head(&self, name: &str) -> Result<Arc<Head>> {
+        Some(self.confirm_head(name).await?)
+            .filter(|head| head.version > 0)
             .ok_or_else(|| create_missing_namespace_error(name))
     }
 

@@ -95,6 +95,44 @@ async fn deleted_and_overwritten_rows_leave_the_bucket() {
 }
 
 #[tokio::test]
+async fn a_pending_purge_reports_its_phase_and_its_remaining_rows() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    let start_indexer = async |gc_grace| {
+        Node::start(&store, &["--role", "indexer", "--flush-interval", "100ms", "--gc-grace", gc_grace]).await
+    };
+    let write = async |body: Json| node.api.post_body("docs", body).await.expect_success();
+    let request_purge = async || {
+        let request = node.api.create_request(reqwest::Method::POST, "/v1/namespaces/docs/purge");
+        assert!(request.send().await.unwrap().status().is_success());
+    };
+    let get_progress = async || {
+        let status = node.api.get_path("/v1/namespaces/docs/purge").await.expect_success();
+        json!([status["phase"], status["remaining_rows"], status["finish_time"].is_string()])
+    };
+    let is_settled =
+        async || node.api.get_path("/v2/namespaces/docs/metadata").await.body["is_settled"] == true;
+    let indexer = start_indexer("0s").await;
+    for body in
+        [json!({"upsert_rows": Vec::from_iter((0..300).map(create_row))}), json!({"deletes": [format_id(0)]})]
+    {
+        write(body).await;
+        wait_until("the write is indexed", is_settled).await;
+    }
+    assert_eq!(get_progress().await, json!([null, null, false]));
+    drop(indexer);
+    request_purge().await;
+    assert_eq!(get_progress().await, json!(["rewriting", 299, false]));
+    write(json!({"deletes": [format_id(1)]})).await;
+    request_purge().await;
+    assert_eq!(get_progress().await, json!(["flushing", 299, false]));
+    for (gc_grace, expected) in [("1h", json!(["collecting", 0, false])), ("0s", json!([null, null, true]))] {
+        let _indexer = start_indexer(gc_grace).await;
+        wait_until(&format!("the progress is {expected}"), async || get_progress().await == expected).await;
+    }
+}
+
+#[tokio::test]
 async fn lowered_erasure_deadline_applies_after_a_restart_without_a_write() {
     let directory = tempfile::tempdir().unwrap();
     let options = StoreOptions { data_directory: Some(directory.path().into()), ..StoreOptions::default() };

@@ -165,10 +165,13 @@ pub async fn get_purge_status(
     State(state): State<ApiState>,
     Authorized(scope): Authorized,
 ) -> Result<Json<JsonValue>, ApiError> {
-    let status = state.node.get_retention_service().get_purge_status(scope.get_namespace()).await?;
+    let (status, progress) =
+        state.node.get_retention_service().get_purge_progress(scope.get_namespace()).await?;
     let is_pending = status.erased_through_version < status.requested_version;
     let blocking_nodes = if is_pending { state.node.list_foreign_writers().await } else { Vec::new() };
     let mut description = describe_purge(status);
     description["blocking_nodes"] = json!(blocking_nodes);
+    description["phase"] = json!(progress.map(|progress| progress.phase));
+    description["remaining_rows"] = json!(progress.and_then(|progress| progress.remaining_row_count));
     Ok(Json(description))
 }
