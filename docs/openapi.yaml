@@ -1232,6 +1232,8 @@ components:
         requested_version: {type: integer, description: "The version of the last purge, or 0"}
         erased_through_version: {type: integer, description: No object holds a row that was deleted or overwritten up to this version}
         finish_time: {type: [string, "null"], format: date-time, description: When erased_through_version reached requested_version}
+        phase: {type: [string, "null"], enum: [flushing, rewriting, importing, collecting, null], description: "The first phase of a pending purge that has work left. The metadata of a namespace omits it"}
+        remaining_rows: {type: [integer, "null"], description: "The live rows of the runs that a pending purge must still rewrite. The metadata of a namespace omits it"}
         blocking_snapshots: {type: array, items: {type: string}}
         blocking_export_ids: {type: array, items: {type: integer}}
         blocking_import_ids: {type: array, items: {type: integer}}

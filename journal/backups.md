@@ -17,8 +17,8 @@ again at 1, so a recorded version named other rows. Each backup was full: calcul
 The nodes send the digest of each row, as for `export --since`, and the command fetches the rows that no pack has. A version lists exactly its live rows, so deletes are
 never recorded or replayed, and it does not matter what has happened since the last backup. Snapshots share their rows. A purge rewrites the packs that have an unlisted row.
 
-The price: the nodes read every row of a changed namespace, and the parts with a changed row twice. A patch stores the vector again. The command holds 24 bytes per stored
-row, which is 96 GB for one namespace of 4 billion rows. The join of `export --since` spills to disk, but it matches ids between two versions, and a pack's rows belong to any number of them.
+The price: the nodes read every row of a changed namespace, and the parts with a changed row twice. A patch stores the vector again. The command first held 24 bytes per stored
+row, which is 96 GB for one namespace of 4 billion rows. It now [joins the hashes on disk](bugs/backup-memory-grows-with-rows.md).
 
 Measured once, on 500,000 real rows of 768 dimensions (1.5 GB), with one node, the `instant` store, a local destination and the test build. Other work kept the machine's load above 100, so CPU time is the better guide.
 
