@@ -188,6 +188,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [The test store](test-store.md)
 - [Storing a billion generated rows](generated-row-codec.md)
 - [Build time of the tests](build-time.md)
+- [CI on eight cores](ci-on-eight-cores.md)
 - [Assumptions instead of known issues](assumptions.md)
 
 ## Measurements
