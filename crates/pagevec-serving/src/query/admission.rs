@@ -5,6 +5,7 @@
 //! `journal/queue-detection.md`.
 
 mod latency_trend;
+mod running_counts;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,10 +13,10 @@ use std::time::Duration;
 use pagevec_cluster::{Cluster, MemberState};
 use pagevec_error::{Error, ErrorCode, Result};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 
 use self::latency_trend::{LatencyTrend, MAX_QUEUED_LATENCY};
+use self::running_counts::RunningCounts;
 use crate::query_waits::{get_query_waits, mark_query_spared, track_query};
 use crate::run_queue::RunQueueMonitor;
 use crate::scope::TenantId;
@@ -60,7 +61,8 @@ pub struct Admission {
 
 struct State {
     running_count: usize,
-    running_counts_by_tenant: FxHashMap<TenantId, usize>,
+    running_counts_by_tenant: RunningCounts<TenantId>,
+    running_counts_by_key: RunningCounts<u64>,
     /// The finished queries, each with a weight that decays with the time constant [`TARGET_LATENCY`].
     finished_count: f64,
     /// It is infinite unless there has been a queue.
@@ -175,7 +177,8 @@ impl Admission {
     pub fn new(max_limit: usize) -> Arc<Self> {
         let state = Mutex::new(State {
             running_count: 0,
-            running_counts_by_tenant: FxHashMap::default(),
+            running_counts_by_tenant: RunningCounts::default(),
+            running_counts_by_key: RunningCounts::default(),
             finished_count: 0.0,
             limit: f64::INFINITY,
             min_limit: SMALL_CLUSTER_MIN_LIMIT,
@@ -239,23 +242,20 @@ fn has_backlog() -> bool {
 impl State {
     fn add_running_queries(&mut self, tenant_id: TenantId, query_count: usize) {
         self.running_count += query_count;
-        *self.running_counts_by_tenant.entry(tenant_id).or_default() += query_count;
+        self.running_counts_by_tenant.add_queries(tenant_id, query_count);
+        self.running_counts_by_key.add_queries(tenant_id.principal_hash, query_count);
     }
 
     fn remove_running_queries(&mut self, tenant_id: TenantId, query_count: usize) {
         self.running_count -= query_count;
-        let tenant_count = self.running_counts_by_tenant.entry(tenant_id).or_default();
-        *tenant_count -= query_count;
-        if *tenant_count == 0 {
-            self.running_counts_by_tenant.remove(&tenant_id);
-        }
+        self.running_counts_by_tenant.remove_queries(tenant_id, query_count);
+        self.running_counts_by_key.remove_queries(tenant_id.principal_hash, query_count);
     }
 
-    /// Returns the queries of the busiest tenant beyond half of `limit`, which do not count against a less busy one.
+    /// Returns the running queries that do not count against `tenant_id`. A key can divide its load among any number of tenants.
     fn count_excess_of_other_tenant(&self, tenant_id: TenantId, limit: usize) -> usize {
-        let max_count = self.running_counts_by_tenant.values().max();
-        let other_count = max_count.filter(|_| max_count > self.running_counts_by_tenant.get(&tenant_id));
-        other_count.map_or(0, |count| count.saturating_sub(limit.div_ceil(2)))
+        let key_excess = self.running_counts_by_key.count_excess_of_other(tenant_id.principal_hash, limit);
+        key_excess.max(self.running_counts_by_tenant.count_excess_of_other(tenant_id, limit))
     }
 
     fn has_evidence(&self, now: Instant) -> bool {

@@ -357,6 +357,23 @@ async fn busiest_tenant_leaves_half_of_the_limit_to_the_others() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn busiest_key_leaves_half_of_the_limit_to_the_others_however_many_namespaces_it_queries() {
+    let cluster = start_clusters(1).await.remove(0);
+    for namespace_count in [2, 3, 30] {
+        let admission = Admission::new(20);
+        let take_permits = |key_name| {
+            let scopes = (0..30)
+                .map(|index| crate::Scope::new(key_name, &format!("matter-{}", index % namespace_count)));
+            Vec::from_iter(
+                scopes.flat_map(|scope| admission.admit_query(&cluster, scope.compute_tenant_id())),
+            )
+        };
+        let permits = ["first", "second", "first"].map(take_permits);
+        assert_eq!(permits.map(|permits| permits.len()), [20, 10, 0], "{namespace_count} namespaces");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn query_that_was_spared_under_overload_is_not_shed_later() {
     let cluster = start_clusters(1).await.remove(0);
     let admission = Admission::new(100);
