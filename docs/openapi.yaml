@@ -785,7 +785,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Succeed once the node has loaded its share of the index, unless it is stopping, is on the smaller side of a partition, or has lost store access that other nodes have
+      summary: Succeed once the node has loaded its share of the index, unless it is stopping, is on the smaller side of a partition, or lacks store access or CPU time that other nodes have
       x-access: public
       security: []
       responses:

@@ -1,7 +1,5 @@
 # One slow indexer stopped all flushes
 
-Narrowed, and still open.
-
 **Found by** a model tester of faults under load, on `56aeb7e0`.
 
 **Symptom.** With one of two indexers paused for 99% of the time, every write got `write_backlog`, while the leader was idle.
@@ -12,7 +10,7 @@ Narrowed, and still open.
 
 **Cost.** At most one more attempt per step, whose objects garbage collection removes. A step counts as overdue only after 5 s. Unless it is urgent, one of its kind must have finished under the same leader.
 
-**Open.** A slow leader runs its flushes itself, and keeps its role. With a first version of the fix, the test on real processes failed once in 12 runs, beside the other tests.
+**Later.** A slow leader ran its flushes itself, and kept its role until [starved nodes were detected](starved-node-keeps-its-roles.md). With a first version of the fix, the test on real processes failed once in 12 runs, beside the other tests.
 The cause is unknown. Two candidates are fixed: a prediction from a much smaller step, and the first step of its kind. Six runs passed since. Twice the median can also exceed the test's 15 s by itself.
 
-**Tests.** `an_overdue_step_is_repeated_and_its_worker_is_chosen_last`, and `test_slow_indexer_does_not_block_the_flushes_of_the_leader` on real processes, which stays an expected failure. It did not show the bug with a release build.
+**Tests.** `an_overdue_step_is_repeated_and_its_worker_is_chosen_last`, and `test_slow_indexer_does_not_block_flushes` on real processes. It did not show the bug with a release build.

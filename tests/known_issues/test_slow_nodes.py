@@ -1,7 +1,4 @@
-"""A slow node or a stalled part of the store must not stop the work of healthy ones.
-
-No test is strict, because a node on a busy machine can be taken for dead, which avoids these bugs.
-"""
+"""A slow node or a stalled part of the store must not stop the work of healthy ones."""
 
 import contextlib
 import itertools
@@ -57,8 +54,9 @@ def starve_of_cpu_time(server):
             busy_process.kill()
 
 
-@pytest.mark.xfail(raises=SlowIndexerBlockedWrites, strict=False)
-def test_slow_indexer_does_not_block_the_flushes_of_the_leader(cluster):
+@pytest.mark.wall_clock
+@pytest.mark.parametrize("is_leader_slow", [False, True])
+def test_slow_indexer_does_not_block_flushes(cluster, is_leader_slow):
     max_gap_s, vectors, batch_indexes = 15, generate_vectors(2000, 64), itertools.count(1)
     node = cluster.start_node("query", memory_mib=24)
     indexers = [cluster.start_node("indexer", "--copies=0", "--flush-interval=2s") for _ in range(2)]
@@ -68,9 +66,11 @@ def test_slow_indexer_does_not_block_the_flushes_of_the_leader(cluster):
     )
     node.write_rows(build_upserts(range(100), vectors[:100]))
     wait_for_flush(node)
-    follower, leader = sorted(indexers, key=lambda indexer: indexer.read_log().count("kind=Flush"))
-    # The time, and the leader's CPU time, of each response that was not write_backlog.
-    progress = [(time.monotonic(), read_cpu_seconds(leader))]
+    slow_indexer, healthy_indexer = sorted(
+        indexers, key=lambda indexer: indexer.read_log().count("kind=Flush"), reverse=is_leader_slow
+    )
+    # The time, and the healthy indexer's CPU time, of each response that was not write_backlog.
+    progress = [(time.monotonic(), read_cpu_seconds(healthy_indexer))]
 
     def send_write():
         first_id = next(batch_indexes) * len(vectors)
@@ -80,22 +80,21 @@ def test_slow_indexer_does_not_block_the_flushes_of_the_leader(cluster):
         if response.body.get("code") == "write_backlog":
             time.sleep(0.5)
         else:
-            progress.append((time.monotonic(), read_cpu_seconds(leader)))
+            progress.append((time.monotonic(), read_cpu_seconds(healthy_indexer)))
 
-    def is_leader_idle_with_full_log():
+    def is_idle_with_full_log():
         progress_time, cpu_seconds = progress[-1]
         gap_s = time.monotonic() - progress_time
-        return gap_s > max_gap_s and read_cpu_seconds(leader) - cpu_seconds < 0.05 * gap_s
+        return gap_s > max_gap_s and read_cpu_seconds(healthy_indexer) - cpu_seconds < 0.05 * gap_s
 
-    with pause_periodically(follower, 0.4, 0.005), repeat_in_background(send_write, 4):
-        is_blocked = poll_condition(is_leader_idle_with_full_log, 40)
+    with pause_periodically(slow_indexer, 0.4, 0.005), repeat_in_background(send_write, 4):
+        is_blocked = poll_condition(is_idle_with_full_log, 40)
     if is_blocked:
         raise SlowIndexerBlockedWrites(
-            f"all writes got write_backlog for {max_gap_s} s while the leader was idle"
+            f"all writes got write_backlog for {max_gap_s} s while the healthy indexer was idle"
         )
 
 
-@pytest.mark.xfail(raises=StalledLoadsBlockedOtherNamespace, strict=False)
 def test_stalled_segment_loads_do_not_block_other_namespaces(cluster):
     vectors, searches = generate_vectors(200, 64), build_searches(generate_vectors(200, 64, seed=2))
     writer, large_vectors = cluster.start_node("query"), generate_vectors(24_000, 768)
@@ -140,7 +139,6 @@ def test_stalled_segment_loads_do_not_block_other_namespaces(cluster):
 
 
 @pytest.mark.wall_clock
-@pytest.mark.xfail(raises=SlowHeadReaderDelayedOtherNodes, strict=False)
 def test_slow_head_reader_does_not_delay_the_other_nodes(cluster):
     vectors = generate_vectors(30_000, 16)
     nodes = cluster.start_nodes(5, "query")

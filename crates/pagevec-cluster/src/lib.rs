@@ -18,6 +18,7 @@ mod process_probes;
 mod rescan;
 mod rpc;
 mod server;
+mod starvation;
 mod store_access;
 mod store_latency;
 mod tasks;
@@ -59,6 +60,7 @@ use self::rpc::HandlerTable;
 pub use self::rpc::PROTOCOL_VERSION;
 pub use self::rpc::Rpc;
 use self::server::Server;
+use self::starvation::StarvationState;
 use self::tasks::TaskScope;
 use self::tls::TlsEndpoint;
 pub use self::transport::{Stream, StreamReader, StreamWriter, TcpTransport, Transport};
@@ -122,6 +124,7 @@ pub struct Cluster {
     transfer_faults: RwLock<FxHashMap<NodeId, Instant>>,
     /// The time until which each node counts as slow: see [`store_latency`].
     slowness_reports: RwLock<FxHashMap<NodeId, Instant>>,
+    starvation: StarvationState,
     /// Notified after each successful heartbeat round.
     round_finished: Notify,
     /// The nodes that peers have asked this node to probe.
@@ -186,6 +189,7 @@ impl Cluster {
             peers: RwLock::default(),
             transfer_faults: RwLock::default(),
             slowness_reports: RwLock::default(),
+            starvation: StarvationState::default(),
             round_finished: Notify::new(),
             requested_probe_ids: Mutex::default(),
         });
@@ -357,7 +361,7 @@ impl Cluster {
         self.peers.read().values().any(|peer| peer.has_closed_within(period))
     }
 
-    /// The members that do the work of `role`, in rendezvous order for `key`. Slow members follow the other active
+    /// The members that do the work of `role`, in rendezvous order for `key`. Slow and starved members follow the other active
     /// ones, those that are joining or leaving follow them, and suspected or disconnected members come last.
     pub fn rank(&self, key: &str, role: Role) -> Vec<Member> {
         let key_hash = xxh3_64(key.as_bytes());
@@ -387,6 +391,7 @@ impl Cluster {
             || self.is_disconnected(member)
             || (self.is_local(member) && self.is_excluded());
         let score = compute_rendezvous_score(member.slot, key_hash);
-        (is_unavailable, member.state != MemberState::Active, self.is_slow(member), score)
+        let is_slow = self.is_slow(member) || self.is_starved(member);
+        (is_unavailable, member.state != MemberState::Active, is_slow, score)
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt};
 use pagevec_error::Error;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::{Cluster, Member, MemberState, Rpc};
 
@@ -39,6 +39,7 @@ impl Cluster {
         });
         self.register_store_access_handlers();
         self.register_store_latency_handlers();
+        self.register_starvation_handlers();
         self.register_link_probe_handler();
         self.watch_promotions();
         // Each node writes before it lists, so of two nodes that start together at least one sees the
@@ -131,7 +132,8 @@ impl Cluster {
     async fn send_heartbeats(self: Arc<Self>) {
         loop {
             // Jitter spreads the requests of nodes that started together.
-            sleep(self.heartbeat_interval.mul_f64(0.9 + 0.2 * self.environment.draw_fraction())).await;
+            let interval = self.heartbeat_interval.mul_f64(0.9 + 0.2 * self.environment.draw_fraction());
+            self.sleep_and_check_starvation(interval).await;
             let round = self.run_heartbeat_round().shared();
             let check = async {
                 if !matches!(tokio::time::timeout(SLOW_ROUND_THRESHOLD, round.clone()).await, Ok(Ok(()))) {

@@ -141,6 +141,8 @@ impl Node {
             Some("a network partition separates the node from other nodes")
         } else if !self.has_store_access() {
             Some("the node cannot read or cannot write the object store, although other nodes can")
+        } else if self.cluster.should_refuse_traffic() {
+            Some("the node gets too little CPU time, and other nodes have capacity")
         } else {
             (!self.serving.handover.is_warm()).then_some("the node is loading its share of the index")
         }

@@ -52,7 +52,9 @@ impl Election {
         let local_index = list_query_nodes(&members).position(|member| self.cluster.is_local(member))?;
         let group = list_query_nodes(&members).skip(local_index % group_count).step_by(group_count);
         let candidates = group.filter(|member| {
-            member.state == MemberState::Active && self.cluster.get_health(member) == Health::Responsive
+            member.state == MemberState::Active
+                && self.cluster.get_health(member) == Health::Responsive
+                && !self.cluster.is_starved(member)
         });
         let key_hash = xxh3_64(&id.to_le_bytes());
         candidates.max_by_key(|member| compute_rendezvous_score(member.slot, key_hash)).cloned()

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use pagevec_catalog::ArtifactId;
-use pagevec_cluster::{Cluster, Health, Member, Role, Rpc};
+use pagevec_cluster::{Cluster, Health, Member, MemberState, Role, Rpc};
 use pagevec_error::catch_panic;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -47,14 +47,22 @@ struct NotificationState {
     log_reads: Mutex<(ArtifactId, usize)>,
 }
 
-/// Returns the holder of the maintenance job, if it is a member that has not lost the store.
-pub fn find_job_holder(cluster: &Cluster, head: &Head) -> Option<Member> {
+/// Returns the holder of the maintenance job, if it is a member that has not lost the store. In place of a starved one, it
+/// returns the indexer that should take `name` over. Two that are starved by their builds would take turns forever, so
+/// one that was recently starved does not.
+pub fn find_job_holder(cluster: &Cluster, name: &str, head: &Head) -> Option<Member> {
     let (_, leader_id) = head.find_maintenance_job()?;
-    cluster
-        .get_members()
-        .iter()
-        .find(|member| member.id.0 == leader_id && !cluster.is_disconnected(member))
-        .cloned()
+    let members = cluster.get_members();
+    let holder =
+        members.iter().find(|member| member.id.0 == leader_id && !cluster.is_disconnected(member))?;
+    let candidates = if cluster.is_starved(holder) { cluster.rank(name, Role::Indexer) } else { Vec::new() };
+    let replacement = candidates.into_iter().find(|member| {
+        member.state == MemberState::Active
+            && cluster.get_health(member) != Health::Suspected
+            && !cluster.is_disconnected(member)
+            && !cluster.was_recently_starved(member)
+    });
+    replacement.or_else(|| Some(holder.clone()))
 }
 
 /// Sends [`Wake`] at a bounded rate per namespace, until an indexer has answered.
@@ -143,7 +151,7 @@ impl IndexerNotifier {
 
     /// Returns the leader of `namespace`, or else the elected indexer.
     pub(crate) fn find_indexer(&self, namespace: &Namespace) -> Option<Member> {
-        let holder = find_job_holder(&self.cluster, &namespace.get_newest_head());
+        let holder = find_job_holder(&self.cluster, &namespace.name, &namespace.get_newest_head());
         let holder = holder.filter(|holder| self.cluster.get_health(holder) != Health::Suspected);
         holder.or_else(|| self.cluster.elect(&namespace.name, Role::Indexer))
     }

@@ -48,6 +48,9 @@ impl RunQueueMonitor {
         state.backlog_deadline = state.backlog_deadline.max(Some(now + MAX_BACKLOG_DURATION.min(gap)));
         let is_standing = state.queued_duration >= MAX_BURST_DURATION
             && state.backlog_deadline <= Some(now + MAX_BURST_DURATION / 2);
+        if is_standing {
+            cluster.request_starvation_check();
+        }
         let probe_age = state.last_probe_start.map_or(Duration::MAX, |start| now - start);
         if state.is_probe_queued {
             return is_standing.then_some(probe_age);

@@ -106,7 +106,7 @@ impl StepRunner {
             let (input_bytes, worker_id) = (request.get_input_bytes(), slot.worker.id);
             excluded_ids.push(worker_id);
             let repetition = async {
-                self.wait_until_overdue(R::METHOD, input_bytes, &excluded_ids).await;
+                self.wait_until_overdue(&slot.worker, R::METHOD, input_bytes, &excluded_ids).await;
                 // The steps of the job that have not started go first.
                 let slot = self.acquire_slot(&excluded_ids, true).await;
                 environment.count_event_if(true, "repeated overdue step");
@@ -144,16 +144,23 @@ impl StepRunner {
         Ok(reply)
     }
 
-    /// Returns once a step that starts now is overdue, and an indexer other than `excluded_ids` can repeat it.
-    async fn wait_until_overdue(&self, method: &str, input_bytes: u64, excluded_ids: &[NodeId]) {
+    /// Returns once a step that starts now on `worker` is overdue, and an indexer other than `excluded_ids` can repeat it.
+    async fn wait_until_overdue(
+        &self,
+        worker: &Member,
+        method: &str,
+        input_bytes: u64,
+        excluded_ids: &[NodeId],
+    ) {
         let start_time = Instant::now();
         loop {
             sleep(MEMBERSHIP_POLL_INTERVAL).await;
             let delay = self.pool.durations.lock().compute_overdue_delay(method, input_bytes);
             // Writes wait for an urgent step, so the first of its kind has a limit too.
-            if delay
+            let is_late = delay
                 .or(self.is_urgent().then_some(MIN_OVERDUE_DELAY))
-                .is_some_and(|delay| start_time.elapsed() > delay)
+                .is_some_and(|delay| start_time.elapsed() > delay);
+            if (is_late || self.pool.cluster.is_starved(worker))
                 && !self.pool.list_usable_workers(excluded_ids).is_empty()
             {
                 return;

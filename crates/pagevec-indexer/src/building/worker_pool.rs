@@ -64,10 +64,14 @@ impl WorkerPool {
         self.slow_workers.lock().get(&worker.id).is_some_and(|end| *end > Instant::now())
     }
 
-    /// Returns the indexers that answer and reach the store, other than `failed_ids`.
+    /// Returns the indexers that answer, reach the store and are not starved, other than `failed_ids`.
     pub fn list_usable_workers(&self, failed_ids: &[NodeId]) -> Vec<Member> {
         let mut workers = self.list_workers();
-        workers.retain(|worker| !failed_ids.contains(&worker.id) && !self.cluster.is_disconnected(worker));
+        workers.retain(|worker| {
+            !failed_ids.contains(&worker.id)
+                && !self.cluster.is_disconnected(worker)
+                && !self.cluster.is_starved(worker)
+        });
         workers
     }
 
@@ -77,7 +81,7 @@ impl WorkerPool {
         workers
     }
 
-    /// Waits for a free slot, and takes it on the least busy indexer. An indexer in `failed_ids` or without the store
+    /// Waits for a free slot, and takes it on the least busy indexer. One that [`Self::list_usable_workers`] omits
     /// is used only if there is no other: one that fails every step always has free slots. With `is_urgent`, it exceeds
     /// [`SLOTS_PER_WORKER`] instead of waiting.
     pub async fn acquire_slot(&self, failed_ids: &[NodeId], is_urgent: bool) -> WorkerSlot<'_> {

@@ -1,4 +1,4 @@
-//! Detects an indexer that is still a member but is silent or has lost the store.
+//! Detects an indexer that is still a member but is silent, is starved or has lost the store.
 //!
 //! Without a further write, no other indexer knows of the namespaces that it leads. Each indexer checks its successors
 //! in the order of the members up to the first available one, so a healthy cluster needs one call per indexer.
@@ -66,7 +66,7 @@ async fn find_failed_successors(cluster: &Arc<Cluster>) -> BTreeSet<NodeId> {
     // An indexer that is joining has no handler yet.
     for indexer in successors.filter(|indexer| indexer.state != MemberState::Joining) {
         let probe = cluster.call_with_response_timeout(indexer, ProbeIndexer, WAKE_TIMEOUT, STANDBY_INTERVAL);
-        if !cluster.is_disconnected(indexer) && probe.await.is_ok() {
+        if !cluster.is_disconnected(indexer) && !cluster.is_starved(indexer) && probe.await.is_ok() {
             break;
         }
         failed_ids.insert(indexer.id);

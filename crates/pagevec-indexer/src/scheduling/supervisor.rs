@@ -232,8 +232,8 @@ impl Supervisor {
             if head.schema.is_none() || (head.index.is_none() && head.created_at_ms >= self.start_ms) {
                 state.is_head_verified.store(head.schema.is_some(), Ordering::SeqCst);
             }
-            let holder =
-                find_job_holder(&self.cluster, &head).filter(|_| *failure_count < TAKEOVER_FAILURE_COUNT);
+            let holder = find_job_holder(&self.cluster, &namespace.name, &head)
+                .filter(|_| *failure_count < TAKEOVER_FAILURE_COUNT);
             let leader = holder.or_else(|| self.cluster.elect(&namespace.name, Role::Indexer));
             let remote_leader = leader.filter(|leader| !self.cluster.is_local(leader));
             let log_only_until_ms = head.log_only_until_ms;

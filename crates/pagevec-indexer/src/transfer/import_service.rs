@@ -291,7 +291,7 @@ impl ImportService {
         }
         if find_import(&head, job_id)?.commit.is_some() {
             let mut reply = ImportProgressReply::default();
-            if let Some(leader) = find_job_holder(&self.cluster, &head) {
+            if let Some(leader) = find_job_holder(&self.cluster, name, &head) {
                 let request = GetImportProgress { namespace: name.into(), import_id: job_id };
                 reply = self.cluster.call(&leader, request, PROGRESS_TIMEOUT).await.unwrap_or_default();
             }

@@ -48,6 +48,7 @@ mod snapshots;
 mod sparse_namespaces;
 mod standby;
 mod standby_warming;
+mod starved_nodes;
 mod store_access;
 mod stored_imports;
 mod superseded_fleets;

@@ -89,11 +89,32 @@ impl Environment {
         }
     }
 
+    /// Returns the number of cores that the threads of one pool can use, within the affinity and the quota of the process.
+    pub fn count_usable_cores(&self) -> usize {
+        match self.get_compute_thread_count() {
+            1 => 1,
+            thread_count => {
+                thread_count.min(std::thread::available_parallelism().map_or(thread_count, usize::from))
+            }
+        }
+    }
+
     /// Returns the CPU time that the calling thread has used.
     pub fn get_thread_cpu_time(&self) -> Duration {
         match &*self.0 {
             Kind::System { .. } => {
                 clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
+            }
+            #[cfg(feature = "test-support")]
+            Kind::Simulated(simulated) => simulated.cpu.get_used_time(),
+        }
+    }
+
+    /// Returns the CPU time that all threads of the process have used.
+    pub fn get_process_cpu_time(&self) -> Duration {
+        match &*self.0 {
+            Kind::System { .. } => {
+                clock_gettime(ClockId::ProcessCPUTime).try_into().expect("a CPU time is not negative")
             }
             #[cfg(feature = "test-support")]
             Kind::Simulated(simulated) => simulated.cpu.get_used_time(),
