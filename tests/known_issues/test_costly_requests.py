@@ -32,8 +32,7 @@ def import_rows(node, rows, namespace="docs", **fields):
     wait_until("the import is done", lambda: node.is_import_done(path))
 
 
-# Not strict, because the node can refuse some of the costly scans.
-@pytest.mark.xfail(raises=CostlyScansBlockedCheapScan, strict=False)
+@pytest.mark.wall_clock
 def test_costly_pattern_scans_do_not_block_a_cheap_scan_of_another_namespace(cluster):
     generator, node = np.random.default_rng(1), cluster.start_node("query")
     cluster.start_node("indexer", "--copies=0")

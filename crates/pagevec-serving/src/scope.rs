@@ -1,8 +1,10 @@
 //! The client of a request, and the rows that it may read.
 
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 
 use pagevec_index::Filter;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -11,6 +13,13 @@ use xxhash_rust::xxh3::xxh3_64;
 pub struct TenantId {
     pub principal_hash: u64,
     namespace_hash: u64,
+}
+
+impl TenantId {
+    /// Returns the id of the part of this tenant's work that has `label`.
+    pub(crate) fn derive_id(self, label: impl Hash) -> Self {
+        Self { namespace_hash: FxBuildHasher.hash_one((self.namespace_hash, label)), ..self }
+    }
 }
 
 /// The namespace that a request is authorized for, and the key that sent it.

@@ -35,6 +35,8 @@ pub enum MemoryClass {
     SentFilter,
     /// The filter of a subquery from another node.
     Filter,
+    /// The segments that a batch loads beyond the limit on concurrent batches.
+    Batch,
     /// The ids and columns that a batch of segments needs.
     Scan,
     /// The read buffer of a page.

@@ -24,12 +24,16 @@ struct Tenant {
     /// The sum of its turns, from the queue's `virtual_time` when it became active.
     used_time: Duration,
     holder_count: usize,
-    waiters: BTreeMap<Rank, oneshot::Sender<()>>,
+    /// Each receives whether its permit exceeds the limit.
+    waiters: BTreeMap<Rank, oneshot::Sender<bool>>,
 }
 
 #[derive(Default)]
 struct State {
-    free_permit_count: usize,
+    /// It is negative while tenants hold excess permits.
+    free_permit_count: isize,
+    /// See [`FairQueue::with_one_permit_per_tenant`].
+    has_permit_per_tenant: bool,
     /// Those with holders or waiters.
     tenants: FxHashMap<TenantId, Tenant>,
     /// Those with waiters, by their `used_time`.
@@ -53,19 +57,30 @@ impl State {
         output
     }
 
-    fn grant_permit(&mut self) {
+    /// Grants the permits that are due after the tenant `changed_id` has requested or released one.
+    fn grant_permits(&mut self, changed_id: TenantId) {
         if self.free_permit_count > 0
             && let Some(&(used_time, id)) = self.waiting_tenants.first()
         {
-            self.free_permit_count -= 1;
             self.virtual_time = self.virtual_time.max(used_time);
-            self.update_tenant(id, |tenant| {
-                let (_, sender) = tenant.waiters.pop_first().expect("a waiting tenant has a waiter");
-                tenant.holder_count += 1;
-                // A cancelled waiter releases the permit when its turn is dropped.
-                _ = sender.send(());
-            });
+            self.grant_permit(id);
         }
+        if self.has_permit_per_tenant
+            && self.tenants.get(&changed_id).is_some_and(|tenant| tenant.holder_count == 0)
+        {
+            self.grant_permit(changed_id);
+        }
+    }
+
+    fn grant_permit(&mut self, id: TenantId) {
+        self.free_permit_count -= 1;
+        let is_excess = self.free_permit_count < 0;
+        self.update_tenant(id, |tenant| {
+            let (_, sender) = tenant.waiters.pop_first().expect("a waiting tenant has a waiter");
+            tenant.holder_count += 1;
+            // A cancelled waiter releases the permit when its turn is dropped.
+            _ = sender.send(is_excess);
+        });
     }
 }
 
@@ -74,7 +89,14 @@ pub struct FairQueue(Arc<Mutex<State>>);
 
 impl FairQueue {
     pub fn new(permit_count: usize) -> Self {
-        Self(Arc::new(State { free_permit_count: permit_count, ..State::default() }.into()))
+        Self(Arc::new(State { free_permit_count: permit_count as isize, ..State::default() }.into()))
+    }
+
+    /// Like [`Self::new`], for turns that can be long. A tenant without a permit gets one at once, even beyond `permit_count`.
+    pub fn with_one_permit_per_tenant(permit_count: usize) -> Self {
+        let queue = Self::new(permit_count);
+        queue.0.lock().has_permit_per_tenant = true;
+        queue
     }
 
     /// `arrival_time` is when `tag` was received.
@@ -87,10 +109,10 @@ impl FairQueue {
             state.request_count += 1;
             let rank = Rank { is_backlogged, query_start_time, sequence_number: state.request_count };
             state.update_tenant(tenant_id, |tenant| tenant.waiters.insert(rank, sender));
-            state.grant_permit();
-            Turn { state: self.0.clone(), tenant_id, rank, start_time: None }
+            state.grant_permits(tenant_id);
+            Turn { state: self.0.clone(), tenant_id, rank, start_time: None, is_excess: false }
         };
-        _ = receiver.await;
+        turn.is_excess = receiver.await == Ok(true);
         turn.start_time = Some(Instant::now());
         turn
     }
@@ -102,6 +124,8 @@ pub struct Turn {
     tenant_id: TenantId,
     rank: Rank,
     start_time: Option<Instant>,
+    /// Whether it was granted beyond the `permit_count` of its queue.
+    pub is_excess: bool,
 }
 
 impl Turn {
@@ -109,12 +133,12 @@ impl Turn {
     pub async fn yield_permit(&mut self) {
         let (sender, receiver) = oneshot::channel();
         self.release_permit(Some(sender));
-        _ = receiver.await;
+        self.is_excess = receiver.await == Ok(true);
         self.start_time = Some(Instant::now());
     }
 
     /// With a `sender`, it waits again before the permit is passed on.
-    fn release_permit(&mut self, sender: Option<oneshot::Sender<()>>) {
+    fn release_permit(&mut self, sender: Option<oneshot::Sender<bool>>) {
         let mut state = self.state.lock();
         let held_count = state.update_tenant(self.tenant_id, |tenant| {
             let held_count = usize::from(tenant.waiters.remove(&self.rank).is_none());
@@ -123,8 +147,8 @@ impl Turn {
             tenant.waiters.extend(sender.map(|sender| (self.rank, sender)));
             held_count
         });
-        state.free_permit_count += held_count;
-        state.grant_permit();
+        state.free_permit_count += held_count as isize;
+        state.grant_permits(self.tenant_id);
     }
 }
 
@@ -169,6 +193,23 @@ mod tests {
         assert_eq!(join_all(jobs.into_iter().map(work_for_100_ms)).await, [200, 300, 400, 200]);
         let jobs = [true, true, false].map(|is_backlogged| (create_tag("first", is_backlogged), 100));
         assert_eq!(join_all(jobs.map(work_for_100_ms)).await, [500, 700, 600]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn tenant_without_a_permit_exceeds_the_limit_until_another_tenant_releases_one() {
+        let queue = FairQueue::with_one_permit_per_tenant(2);
+        let wait_for_turn = |name| queue.wait_for_turn(create_tag(name, false), Instant::now()).boxed();
+        let mut first_turns = vec![wait_for_turn("first").await, wait_for_turn("first").await];
+        let second_turn = wait_for_turn("second").now_or_never().unwrap();
+        assert!(second_turn.is_excess && first_turns.iter().all(|turn| !turn.is_excess));
+        let [mut first_waiter, mut second_waiter] = ["first", "second"].map(wait_for_turn);
+        assert!(poll!(&mut first_waiter).is_pending() && poll!(&mut second_waiter).is_pending());
+        drop(second_turn);
+        let second_turn = second_waiter.now_or_never().unwrap();
+        first_turns.pop();
+        assert!(poll!(&mut first_waiter).is_pending());
+        drop(second_turn);
+        assert!(!first_waiter.now_or_never().unwrap().is_excess);
     }
 
     #[tokio::test(start_paused = true)]

@@ -12,7 +12,7 @@ use pagevec_storage::{Environment, Priority, Retention};
 use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::Instant;
 
-use super::batch_permits::BatchPermits;
+use super::batch_permits::{BatchPermit, BatchPermits};
 use super::cache::SegmentCache;
 use super::config::SegmentsConfig;
 use super::cpu_scheduler::{Computation, CpuScheduler, Input};
@@ -94,11 +94,11 @@ impl SegmentServer {
         let server = Arc::new(Self {
             cluster: cluster.clone(),
             scheduler: CpuScheduler::new(environment.clone()).into(),
+            batch_permits: BatchPermits::new(CONCURRENT_BATCH_COUNT, loader.memory_pool.clone()),
             environment,
             config,
             loader,
             segment_cache,
-            batch_permits: BatchPermits::new(CONCURRENT_BATCH_COUNT),
             overflow_permits: Semaphore::new(MAX_OVERFLOW_SUBQUERY_COUNT),
             io_queue: RunQueueMonitor::default(),
             served_call_counter: metrics::counter!("pagevec_subqueries_served_total"),
@@ -242,6 +242,24 @@ impl SegmentServer {
         ))
     }
 
+    async fn acquire_batch_permit<O: SegmentOperation>(
+        &self,
+        Context { namespace, operation, tag, arrival_time, .. }: &Context<O>,
+        batch: &[SubqueryItem<O::Task>],
+    ) -> Arc<BatchPermit> {
+        let get_key = |item: &SubqueryItem<O::Task>| namespace.get_segment_key(item.page);
+        let count_cold_bytes = || {
+            let cold_items = batch.iter().filter(|item| !self.loader.cache.contains(&get_key(item)));
+            cold_items.map(|item| item.page.memory_bytes).sum()
+        };
+        // The writes and flushes of all namespaces have one tenant id, and the cost of a pattern has no bound.
+        let has_pattern = operation.get_filter().is_some_and(Filter::has_pattern);
+        let tag =
+            SchedulingTag { tenant_id: tag.tenant_id.derive_id((&namespace.name, has_pattern)), ..*tag };
+        let pages = batch.iter().map(get_key).collect();
+        self.batch_permits.acquire_permit(pages, count_cold_bytes, tag, *arrival_time).await
+    }
+
     fn get_max_batch_bytes(&self) -> u64 {
         self.config.max_batch_bytes.min(self.config.memory_bytes / BATCH_CAPACITY_DIVISOR)
     }
@@ -257,9 +275,8 @@ impl SegmentServer {
             pack_by_bytes(items.into_iter().map(|(item, _)| item), max_bytes, |item| item.page.memory_bytes);
         self.environment.count_event_if(batches.len() > 1, "several subquery batches");
         let execute_batch = |batch: Vec<SubqueryItem<O::Task>>| async move {
-            let pages = batch.iter().map(|item| context.namespace.get_segment_key(item.page)).collect();
             let start_time = Instant::now();
-            let permit = self.batch_permits.acquire_permit(pages, context.tag, context.arrival_time).await;
+            let permit = self.acquire_batch_permit(context, &batch).await;
             let permit_delay = start_time.elapsed();
             let look_up = |item: SubqueryItem<O::Task>| {
                 let segment = self.loader.cache.get(&context.namespace.get_segment_key(item.page));
