@@ -27,6 +27,7 @@ mod self_test;
 mod session_endpoint;
 mod shared_load;
 mod single_flight;
+mod stall_monitor;
 mod store;
 mod swap;
 mod transport;

@@ -1,13 +1,15 @@
 //! The store client that all other crates use.
 
 use std::fmt::Display;
+use std::future::ready;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::future::Either;
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::{ObjectStore, PutPayload};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -16,6 +18,7 @@ use crate::backend::{Backend, ListCursor};
 use crate::corruption::record_reread;
 use crate::range_cache::{RangeCache, RangeRequest};
 use crate::scheduler::{Request, RequestKind, Scheduler, Telemetry};
+use crate::stall_monitor::StallMonitor;
 use crate::transport::TransportFactory;
 use crate::versioning::VERSIONING_MESSAGE;
 use crate::warming_window::{WarmingWindow, WindowSuspension};
@@ -82,6 +85,7 @@ struct StoreState {
     environment: Environment,
     failed_transfer: Mutex<Option<FailedTransfer>>,
     warming_window: WarmingWindow,
+    stall_monitor: StallMonitor,
     removes_trailing_dots: AtomicBool,
     mirror: OnceLock<Arc<RecordMirror>>,
 }
@@ -170,6 +174,7 @@ impl Store {
             environment,
             failed_transfer: Mutex::default(),
             warming_window: WarmingWindow::new(sizes.warming_bytes_per_thread),
+            stall_monitor: StallMonitor::default(),
             removes_trailing_dots: AtomicBool::new(false),
             mirror: OnceLock::new(),
         });
@@ -207,6 +212,42 @@ impl Store {
 
     /// Reads exactly `range` of an immutable object. A range that ends beyond the object is an error.
     pub async fn get_range(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes, StoreError> {
+        if !priority.is_load() {
+            return self.read_range(key, range, priority).await;
+        }
+        // Boxed, so that the reads of queries stay small.
+        Ok(Box::pin(self.get_range_with_permit(key, range, priority, || ready(()))).await?.0)
+    }
+
+    /// Like [`Self::get_range`], after `acquire_permit`. A load releases its permit while its object is stalled, and then
+    /// acquires another one.
+    pub async fn get_range_with_permit<P, F: Future<Output = P>>(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        priority: Priority,
+        mut acquire_permit: impl FnMut() -> F,
+    ) -> Result<(Bytes, P), StoreError> {
+        let mut start_read = || {
+            let (permit, range) = (acquire_permit(), range.clone());
+            async move {
+                let permit = permit.await;
+                Ok((self.read_range(key, range, priority).await?, permit))
+            }
+        };
+        if !priority.is_load() {
+            return start_read().await;
+        }
+        let start_probe = || self.read_range(key, 0..1, Priority::Probe).map_ok(drop);
+        self.state.stall_monitor.run_load(&self.state.scheduler, start_read, start_probe).await
+    }
+
+    async fn read_range(
         &self,
         key: &str,
         range: Range<u64>,
@@ -305,19 +346,25 @@ impl Store {
         self,
         RangeRequest { key, range, priority }: RangeRequest,
     ) -> Result<Bytes, StoreError> {
-        let StoreState { backend, sizes, warming_window, .. } = &*self.state;
+        let StoreState { backend, scheduler, sizes, warming_window, stall_monitor, .. } = &*self.state;
         let key = &*key;
         let read_chunk = |start: u64, max_length: u64| {
             let chunk = start..range.end.min(start.saturating_add(max_length));
             let request =
                 Request { operation: RequestKind::Get, key, byte_count: chunk.end - start, priority };
-            self.execute_transfer(request, chunk.end - start, move || backend.get_range(key, chunk.clone()))
+            self.execute_transfer(request, chunk.end - start, move || {
+                let attempt = backend.get_range(key, chunk.clone());
+                if priority.is_load() || priority == Priority::Probe {
+                    Either::Left(Box::pin(stall_monitor.watch_request(scheduler, attempt)))
+                } else {
+                    Either::Right(attempt)
+                }
+            })
         };
         if priority == Priority::Query {
             warming_window.record_query_read();
         }
-        let is_paced =
-            || matches!(priority, Priority::Warming | Priority::Replication) && warming_window.is_enforced();
+        let is_paced = || priority.is_load() && warming_window.is_enforced();
         let length = range.end - range.start;
         self.state.environment.count_event_if(length > sizes.range_chunk_bytes, "several range chunks");
         if length <= sizes.range_chunk_bytes && !is_paced() {

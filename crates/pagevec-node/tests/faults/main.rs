@@ -13,7 +13,9 @@ mod noisy_machines;
 mod outcomes;
 mod overload;
 mod query_forms;
+mod shared_prefixes;
 mod slow_link;
+mod stalled_loads;
 mod store_link;
 #[path = "../placement/workload.rs"]
 mod workload;

@@ -88,6 +88,8 @@ pub struct Bucket {
     pub shared_link: Mutex<SharedLink>,
     /// Range reads of keys that contain one of these strings never complete.
     pub stalled_key_patterns: Mutex<Vec<String>>,
+    /// A string, and the further latency of the range reads of keys that contain it.
+    pub slow_keys: Mutex<Option<(&'static str, Duration)>>,
     pub prefix_limit: Mutex<Option<PrefixLimit>>,
     /// The range reads of the query nodes, by the directory of the key.
     pub read_counts: Mutex<BTreeMap<String, usize>>,
@@ -109,6 +111,7 @@ impl Bucket {
             upload_time_per_byte: Mutex::default(),
             shared_link: Mutex::default(),
             stalled_key_patterns: Mutex::default(),
+            slow_keys: Mutex::default(),
             prefix_limit: Mutex::default(),
             read_counts: Mutex::default(),
             segment_load_count: AtomicUsize::new(0),
@@ -216,6 +219,10 @@ impl ObjectStore for StoreLink {
                 .any(|pattern| location.as_ref().contains(pattern))
             {
                 std::future::pending::<()>().await;
+            }
+            let slow_keys = *self.bucket.slow_keys.lock();
+            if let Some((_, latency)) = slow_keys.filter(|(pattern, _)| location.as_ref().contains(pattern)) {
+                sleep(latency).await;
             }
             self.transfer_range((location.clone(), range.start), range.end - range.start).await;
         }

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use pagevec_catalog::{ArtifactId, get_epoch};
 use pagevec_cluster::{Cluster, Role};
 use pagevec_error::{Error, ErrorCode, Result};
@@ -569,8 +569,9 @@ impl SegmentCache {
         };
         let priority =
             if retention == Retention::Primary { Priority::Warming } else { policy.secondary_priority };
-        let start_load =
-            || self.loader.start_load_with_priority(namespace, page, retention, policy.cause, priority);
+        let start_load = |guard| {
+            self.loader.start_load_with_priority(namespace, page, retention, policy.cause, priority, guard)
+        };
         if is_needed() {
             let mut replication_guard = None;
             if priority == Priority::Replication && self.loader.store.is_warming_window_enforced() {
@@ -583,17 +584,14 @@ impl SegmentCache {
             if is_needed() {
                 let seconds = page.extent.length as f64 / self.warming_bytes_per_second as f64;
                 *next_start = Instant::now() + Duration::from_secs_f64(seconds);
-                let load = start_load()?;
-                drop(next_start);
                 // The load outlasts this call if the page set changes.
-                if let Some(guard) = replication_guard {
-                    self.cluster.spawn(load.clone().map(|_| drop(guard)));
-                }
+                let load = start_load(replication_guard)?;
+                drop(next_start);
                 return load.await.map(drop);
             }
         }
         if self.loader.is_loading(&key) {
-            start_load()?.await?;
+            start_load(None)?.await?;
         }
         Ok(())
     }

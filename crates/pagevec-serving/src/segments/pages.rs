@@ -7,11 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
-use pagevec_catalog::ArtifactId;
+use pagevec_catalog::{ArtifactId, format_part_key};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{CodeWidth, Extent, SectionPage, Segment, SegmentInfo};
-use pagevec_storage::{PageCache, Priority, Retention, SharedLoad, Store};
+use pagevec_storage::{PageCache, Priority, Retention, SharedLoad, Store, retry_on_corruption};
+use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -156,10 +157,10 @@ impl PageLoader {
         cause: LoadCause,
     ) -> Result<SegmentLoad> {
         let priority = if matches!(cause, LoadCause::Demand) { Priority::Query } else { Priority::Warming };
-        self.start_load_with_priority(namespace, page, retention, cause, priority)
+        self.start_load_with_priority(namespace, page, retention, cause, priority, ())
     }
 
-    /// Like [`Self::start_segment_load`], and a new load reads at `priority`.
+    /// Like [`Self::start_segment_load`], and a new load reads at `priority`. It holds `permit` until it ends or stalls.
     pub fn start_load_with_priority(
         self: &Arc<Self>,
         namespace: &NamespaceKey,
@@ -167,6 +168,7 @@ impl PageLoader {
         retention: Retention,
         cause: LoadCause,
         priority: Priority,
+        permit: impl Send + 'static,
     ) -> Result<SegmentLoad> {
         let cause = match cause {
             LoadCause::Demand => "demand",
@@ -188,14 +190,17 @@ impl PageLoader {
             self.cold_bytes.fetch_add(cold_bytes, Ordering::Relaxed);
             self.loading_bytes.fetch_add(page.memory_bytes, Ordering::Relaxed);
             metrics::counter!("pagevec_segment_loads_total", "cause" => cause).increment(1);
-            let registration = scopeguard::guard(self.clone(), move |loader| {
+            let admission = scopeguard::guard(self.clone(), move |loader| {
                 loader.cold_bytes.fetch_sub(cold_bytes, Ordering::Relaxed);
+            });
+            let registration = scopeguard::guard(self.clone(), move |loader| {
                 loader.loading_bytes.fetch_sub(page.memory_bytes, Ordering::Relaxed);
             });
             let read = self.clone().read_page(
                 namespace.name.clone(),
                 page.extent,
                 priority,
+                (admission, permit),
                 move |extent, bytes| {
                     let segment = Segment::decode_with_width(extent, bytes, page.code_width)?;
                     let memory_bytes = segment.get_memory_bytes() as u64;
@@ -278,7 +283,7 @@ impl PageLoader {
                 return Ok(page);
             }
             let decode = |extent: &Extent, bytes| Ok(SectionPage::decode(extent, bytes)?.into());
-            self.clone().read_page(namespace.name.clone(), extent, Priority::Query, decode).await
+            self.clone().read_page(namespace.name.clone(), extent, Priority::Query, (), decode).await
         };
         try_join_all(extents.into_iter().map(read_page)).await
     }
@@ -290,7 +295,7 @@ impl PageLoader {
         retention: Retention,
         priority: Priority,
     ) -> Result<Arc<SectionPage>> {
-        let read = self.clone().read_page(namespace.name.clone(), extent, priority, |extent, bytes| {
+        let read = self.clone().read_page(namespace.name.clone(), extent, priority, (), |extent, bytes| {
             let page = SectionPage::decode(extent, bytes)?;
             let memory_bytes = page.get_memory_bytes() as u64;
             Ok((page, memory_bytes))
@@ -303,23 +308,31 @@ impl PageLoader {
         }
     }
 
+    /// Releases `permit`, like the read buffer, if the object stalls.
     async fn read_page<T: Send + 'static>(
         self: Arc<Self>,
         namespace: Arc<str>,
         extent: Extent,
         priority: Priority,
+        permit: impl Send,
         decode: impl Fn(&Extent, Bytes) -> Result<T> + Copy + Send + Sync + 'static,
     ) -> Result<T> {
         let priority =
             if extent.length > MAX_QUERY_PRIORITY_BYTES { priority.max(Priority::Warming) } else { priority };
-        let read = async {
+        let (key, permit) =
+            (format_part_key(&namespace, extent.artifact_id, extent.part), Mutex::new(Some(permit)));
+        let acquire_permits = || {
             // The bytes and the decoded page coexist, and the cache counts the page only once it is loaded.
-            let _memory =
-                self.memory_pool.wait_for_bytes(MemoryClass::Load, 2 * extent.length as usize).await;
-            let environment = self.store.get_environment();
-            let decode = move |bytes| environment.compute(move || decode(&extent, bytes));
-            Artifacts::new(&self.store, &namespace, priority).read_decoded(extent, decode).await
+            let memory = self.memory_pool.wait_for_bytes(MemoryClass::Load, 2 * extent.length as usize);
+            let permit = permit.lock().take();
+            memory.map(|memory| (memory, permit))
         };
+        let read = retry_on_corruption(Error::is_corrupt, || async {
+            let range = extent.offset..extent.offset + extent.length;
+            let (bytes, _permits) =
+                self.store.get_range_with_permit(&key, range, priority, acquire_permits).await?;
+            self.store.get_environment().compute(move || decode(&extent, bytes)).await
+        });
         timeout(LOAD_TIMEOUT, read).await.unwrap_or_else(|_| {
             let message = format!("a page of {} bytes did not load within {LOAD_TIMEOUT:?}", extent.length);
             Err(Error::new(ErrorCode::DeadlineExceeded, message))

@@ -312,6 +312,11 @@ impl Scheduler {
         state.last_timed_out_read_start > state.last_successful_read_start
     }
 
+    /// Returns whether a read that began at `start` or later has succeeded.
+    pub fn has_successful_read_since(&self, start: Instant) -> bool {
+        self.state.lock().last_successful_read_start >= Some(start)
+    }
+
     pub fn are_most_prefixes_timely(&self, start: Instant) -> bool {
         self.state.lock().prefix_health.are_most_timely(start)
     }

@@ -24,11 +24,18 @@ pub enum Priority {
     Replication,
     /// Index builds, imports, exports and garbage collection.
     Background,
+    /// Reads that test whether the object of a load responds. They do not queue behind the loads.
+    Probe,
 }
 
 impl Priority {
     /// The priorities that have limits and metrics of their own.
-    pub(super) const ALL: [Self; 4] = [Self::Head, Self::Query, Self::Warming, Self::Background];
+    pub(super) const ALL: [Self; 5] = [Self::Head, Self::Query, Self::Warming, Self::Background, Self::Probe];
+
+    /// Returns whether range reads load an index or a log.
+    pub(crate) fn is_load(self) -> bool {
+        matches!(self, Self::Warming | Self::Replication)
+    }
 
     /// Returns the index in [`Self::ALL`].
     pub(super) fn get_index(self) -> usize {
@@ -37,16 +44,17 @@ impl Priority {
             Self::Query => 1,
             Self::Warming | Self::Replication => 2,
             Self::Background => 3,
+            Self::Probe => 4,
         }
     }
 
     pub(super) fn as_str(self) -> &'static str {
-        ["head", "query", "warming", "background"][self.get_index()]
+        ["head", "query", "warming", "background", "probe"][self.get_index()]
     }
 
     pub(super) fn get_max_in_flight_bytes(self) -> u32 {
         match self {
-            Self::Head | Self::Warming | Self::Replication => 128 << 20,
+            Self::Head | Self::Warming | Self::Replication | Self::Probe => 128 << 20,
             Self::Query | Self::Background => 256 << 20,
         }
     }
@@ -56,7 +64,7 @@ impl Priority {
     pub(super) fn get_allowed_debt(self) -> Duration {
         match self {
             Self::Head => Duration::MAX,
-            Self::Query => Duration::from_millis(1500),
+            Self::Query | Self::Probe => Duration::from_millis(1500),
             Self::Warming | Self::Replication | Self::Background => Duration::from_millis(50),
         }
     }
@@ -64,7 +72,7 @@ impl Priority {
     /// How long a request yields to others on a throttled prefix before it joins their queue.
     pub(super) fn get_max_deferral(self) -> Duration {
         match self {
-            Self::Head | Self::Query => Duration::ZERO,
+            Self::Head | Self::Query | Self::Probe => Duration::ZERO,
             Self::Warming | Self::Replication => Duration::from_secs(2),
             Self::Background => Duration::from_secs(5),
         }
@@ -136,7 +144,7 @@ impl<'a> Request<'a> {
         let base_seconds = match self.priority {
             Priority::Head => 6,
             Priority::Query => 3,
-            Priority::Warming | Priority::Replication | Priority::Background => 60,
+            Priority::Warming | Priority::Replication | Priority::Background | Priority::Probe => 60,
         };
         Duration::from_secs(base_seconds) + 2 * self.compute_transfer_time()
     }
@@ -145,7 +153,7 @@ impl<'a> Request<'a> {
         let base_seconds = match self.priority {
             Priority::Head | Priority::Query if self.operation.is_write() => 4,
             Priority::Head | Priority::Query => 2,
-            Priority::Warming | Priority::Replication | Priority::Background => 15,
+            Priority::Warming | Priority::Replication | Priority::Background | Priority::Probe => 15,
         };
         Duration::from_secs(base_seconds) + self.compute_transfer_time()
     }

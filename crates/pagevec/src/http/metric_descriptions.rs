@@ -40,6 +40,10 @@ const COUNTERS: &[(&str, &str)] = &[
     ("pagevec_store_merged_reads_total", "Range reads that joined an identical one in progress"),
     ("pagevec_store_refused_queries_total", "Queries refused because the store fails or throttles"),
     ("pagevec_store_retries_total", "Store requests repeated after a failure"),
+    (
+        "pagevec_store_suspended_loads_total",
+        "Loads that released their resources because their object stalled",
+    ),
     ("pagevec_store_throttled_requests_total", "Store requests refused by a rate limit"),
     ("pagevec_queries_refused_by_cost_total", "Queries refused because their key used its share of the CPUs"),
     ("pagevec_subqueries_refused_total", "Subqueries that this node refused for lack of CPU time"),
