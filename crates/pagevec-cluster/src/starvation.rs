@@ -22,6 +22,8 @@ const MIN_STARVED_DELAY: Duration = Duration::from_millis(20);
 const PEER_DELAY_FACTOR: u32 = 3;
 /// A starved node uses less than this fraction of the time of its cores.
 const MAX_STARVED_UTILIZATION: f64 = 0.5;
+/// The timers of an idle node can be this late, because of their resolution.
+const MAX_IDLE_DELAY: Duration = Duration::from_millis(3);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -79,6 +81,13 @@ struct Measurement {
 impl Measurement {
     fn is_starved(&self) -> bool {
         self.timer_delay >= MIN_STARVED_DELAY && self.utilization < MAX_STARVED_UTILIZATION
+    }
+
+    /// Whether the node's own work does not explain the delay. A single timer of a starved node is often far less late
+    /// than the mean.
+    fn has_unexplained_delay(&self) -> bool {
+        let load = self.utilization / MAX_STARVED_UTILIZATION;
+        load < 1.0 && self.timer_delay > MIN_STARVED_DELAY.mul_f64(load).max(MAX_IDLE_DELAY)
     }
 }
 
@@ -142,7 +151,7 @@ impl Cluster {
         let measurement = self.measure_timers(duration, duration).await;
         let has_queue = self.starvation.is_check_requested.swap(false, Ordering::Relaxed)
             && measurement.utilization < MAX_STARVED_UTILIZATION;
-        if (measurement.is_starved() || has_queue || self.is_node_starved(self.local_id))
+        if (measurement.has_unexplained_delay() || has_queue || self.is_node_starved(self.local_id))
             && let Ok(guard) = self.starvation.check_lock.clone().try_lock_owned()
         {
             let cluster = self.clone();
