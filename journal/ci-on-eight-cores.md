@@ -11,17 +11,18 @@ Single runs on 8 virtual cores, at a load average of 20 to 150 from other builds
 | Cold build of the tests, with the examples | 90 | About 2 GB |
 | Cold clippy | 12 | |
 | `faults`, without the seed sweeps | 26 | 5.6 GB |
+| `simulation` | 30 | 3.8 GB |
 | `placement` | 10 | 4.8 GB |
 | `process` | 17 | 1.5 GB |
 | `scenarios` | 12 | 0.9 GB |
 | `search` | 13 | 3.8 GB |
-| The other Rust tests, without `simulation` | 8 | 1.2 GB |
+| The other Rust tests | 8 | 1.2 GB |
 | ARM: cross build and emulation | 18 | |
-| Promise check, in a run that was starved | 20 | 1.5 GB |
+| Promise check | 20, in 490 s | 1.5 GB |
 | Python, TypeScript, MinIO and known issues | 7 | |
 | `wall_clock` tests | 4, in 220 s | 0.4 GB |
 
-All processes together had at most 12.8 GB. The sum is about 240 core-minutes and the simulation, so no order of the steps takes under 30 minutes on 8 cores.
+All processes together had at most 12.8 GB. The sum is about 270 core-minutes, so no order of the steps takes under 30 minutes on 8 cores.
 
 ## What failed
 
@@ -29,8 +30,8 @@ The first run had all steps at once, and about four cores.
 
 | Failure | Cause | Change |
 |---|---|---|
-| Three tests of `memory::deletes` exceeded 120 s in the import of their setup | Eight process tests shared the cores with the promise check and pytest | One test per two cores, and the promise check afterwards |
-| The promise check: four imports of 30 rows exceeded 240 s | Recall checks have a low priority, and one took 291 s. With priority over the other work, such imports took 66 and 98 s | It runs only beside tests of nice value 19 |
+| Three tests of `memory::deletes` exceeded 120 s in the import of their setup | Eight process tests shared the cores with the promise check and pytest | One test per two cores, and the promise check afterwards. With four test threads and priority over the other work, they take 42 to 73 s in all |
+| The promise check: four imports of 30 rows exceeded 240 s | Recall checks have a low priority, and one took 291 s. With priority over the other work, such imports took 66 and 98 s, and the check passed | It runs only beside tests of nice value 19 |
 | The same run: 25 violations of `snapshots` | Those imports were published after the client's timeout, so the model lacks their rows. The four ids that were looked up are in their parts | None |
 | [The test of a projected cost](bugs/projected-cost-refuses-searches.md) used 1.03 cores per node, with a limit of 1 | Its regex takes 1.3 to 2.2 s per search, on each of the two nodes | The strings are shortened until the regex takes at most 1 s. The nodes then used 0.52 cores |
 | The same test had 31 and 34 refusals at a load average of 20 to 35 | Probably a subquery waited over 250 ms for a CPU, which rightly lowers the budget | `wall_clock` tests run one at a time |
