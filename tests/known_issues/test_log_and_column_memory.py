@@ -56,7 +56,6 @@ def measure_query_growth(cluster, body):
     return response, node.read_memory_mib("VmHWM") - initial_mib
 
 
-@pytest.mark.xfail(raises=LogPagesExceededMemory, strict=True)
 def test_filter_on_long_unindexed_strings_stays_within_the_memory(cluster):
     writer = cluster.start_node("query")
     map_concurrently(lambda index: writer.write_rows(generate_long_string_batch(index)), range(35), 2)
@@ -68,7 +67,6 @@ def test_filter_on_long_unindexed_strings_stays_within_the_memory(cluster):
         raise LogPagesExceededMemory(f"one count added {growth_mib} MiB with --memory={MEMORY_MIB}MiB")
 
 
-@pytest.mark.xfail(raises=ColumnPagesExceededMemory, strict=True)
 def test_filtered_search_on_long_strings_stays_within_the_memory(cluster):
     batch_count = 40
     writer = cluster.start_node("query")

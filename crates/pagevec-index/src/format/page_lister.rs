@@ -29,7 +29,7 @@ impl PageStage {
 }
 
 /// An operation on segments. Before it executes, its host adds the pages of each of [`PageStage::ALL`] in turn to
-/// [`SegmentData::pages`].
+/// [`SegmentData::pages`]. [`PageBatches`](super::PageBatches) does so in bounded memory.
 pub trait PageLister {
     /// Returns the pages of `stage`. `data` has the deletes, and the pages of the earlier stages.
     fn list_pages(&self, stage: PageStage, data: &SegmentData) -> Result<Vec<Extent>, FormatError>;

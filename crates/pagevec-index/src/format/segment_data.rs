@@ -6,7 +6,8 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 
 use super::{
-    Extent, FormatError, IdLimit, PageList, PatternMatches, SectionKind, SectionPage, Segment, SortedKeyPage,
+    Extent, FormatError, IdLimit, PageList, PageMemory, PatternMatches, SectionKind, SectionPage, Segment,
+    SortedKeyPage,
 };
 use crate::rows::{IdCondition, Key, PagedKeys, PatchedMatches, RowMask, TextCondition, fill_low_bits};
 use crate::{AttributeColumn, Filter, ID_FIELD, ResolvedFilter};
@@ -20,6 +21,8 @@ pub struct SegmentData {
     /// The overlay pages of the attributes that the request uses, oldest layer first, and the pages that its
     /// [`PageLister`](super::PageLister) has named.
     pub pages: Vec<Arc<SectionPage>>,
+    /// Lives as long as `pages`, also in a computation that outlasts its request.
+    pub page_memory: Vec<PageMemory>,
     /// The result of its [`PatternScan`](super::PatternScan).
     pub pattern_matches: Vec<PatternMatches>,
 }
@@ -32,7 +35,13 @@ pub(super) type KeyPages<'a> = BTreeMap<usize, &'a SortedKeyPage>;
 impl SegmentData {
     /// Returns `segment` with no deleted rows and no pages.
     pub fn new(segment: Arc<Segment>) -> Self {
-        Self { segment, deleted: Vec::new(), pages: Vec::new(), pattern_matches: Vec::new() }
+        Self {
+            segment,
+            deleted: Vec::new(),
+            pages: Vec::new(),
+            page_memory: Vec::new(),
+            pattern_matches: Vec::new(),
+        }
     }
 
     /// Returns whether the row at `position` of the run is deleted.

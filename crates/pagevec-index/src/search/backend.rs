@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::{RangeRead, RangeScorer, ScanQuery, ScanReply, ScoredRange, SegmentTask};
-use crate::{Extent, FormatError, SectionPage};
+use crate::{Extent, FormatError, LoadedPages, PageStage, SectionPage};
 
 /// The owners of the segments and the object store, as a search sees them.
 pub trait SearchBackend: Sync {
@@ -34,15 +34,23 @@ pub trait SearchBackend: Sync {
         }
     }
 
-    /// Returns the large columns of log objects at `extents`, in the same order. Override it to cache them.
+    /// See [`PageHost::load_pages`](crate::PageHost::load_pages), for log objects. Override it to cache the pages, and
+    /// to reserve their memory.
     fn load_pages(
         &self,
+        _stage: PageStage,
         extents: Vec<Extent>,
-    ) -> impl Future<Output = Result<Vec<Arc<SectionPage>>, Self::Error>> + Send {
+    ) -> impl Future<Output = Result<LoadedPages, Self::Error>> + Send {
         async move {
             let pages = extents.iter().zip(self.read(extents.clone()).await?);
-            pages.map(|(extent, bytes)| Ok(Arc::new(SectionPage::decode(extent, bytes)?))).collect()
+            let pages = pages.map(|(extent, bytes)| SectionPage::decode(extent, bytes).map(Arc::new));
+            Ok(LoadedPages { pages: pages.collect::<Result<_, _>>()?, memory: None })
         }
+    }
+
+    /// Returns the `max_bytes` of the [`PageBatches`](crate::PageBatches) of log objects.
+    fn get_max_page_batch_bytes(&self) -> u64 {
+        u64::MAX
     }
 
     /// Runs `work`, which takes milliseconds. Override it to keep such work off threads that serve other queries.

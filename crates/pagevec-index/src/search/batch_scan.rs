@@ -10,7 +10,7 @@ use pagevec_vector::{ExactScorer, convert_to_squared_distance};
 
 use super::candidates::{StepRow, reserve_memory};
 use super::context::Context;
-use super::log_scan::load_log_segments;
+use super::log_scan::create_log_batches;
 use super::protocol::{Candidate, RowKey, StepReply, Work};
 use super::rerank::{Reranker, compare_hits, create_range_read};
 use super::{
@@ -152,21 +152,23 @@ impl<B: SearchBackend> BatchScan<'_, B> {
         row_count: usize,
         reranker: &mut Reranker<'_, B>,
     ) -> Result<Vec<StepReply>, B::Error> {
-        let (context, mut query) = (self.context, self.query.with_widths([row_count]));
+        let (mut context, mut query) = (self.context, self.query.with_widths([row_count]));
         query.steps[0].bound =
             convert_to_squared_distance(context.index.get_metric(), self.max_distance).min(self.tie_bound);
         let tasks = cursors.iter().map(|&(key, position)| (key, Work::ScanFrom(position)));
         let (run_tasks, log_tasks): (Vec<_>, Vec<_>) =
             tasks.partition(|(key, _)| context.get_log_entry(key.0).is_none());
         let mut replies = context.run_stage(&query, run_tasks, &mut reranker.work).await?;
-        if !log_tasks.is_empty() {
-            let entries: Vec<_> =
-                log_tasks.iter().filter_map(|(key, _)| context.get_log_entry(key.0)).collect();
-            let segments = load_log_segments(context, &entries).await?;
-            let create_task =
-                |((run_index, segment_index), work)| SegmentTask { run_index, segment_index, work };
-            let tasks: Vec<_> = log_tasks.into_iter().map(create_task).zip(segments).collect();
-            query.log_mask = None;
+        let entries = log_tasks.iter().filter_map(|(key, _)| context.get_log_entry(key.0));
+        let mut batches = create_log_batches(context, entries);
+        let (query, mut log_tasks) = (Arc::new(ScanQuery { log_mask: None, ..query }), log_tasks.into_iter());
+        while !batches.is_finished() {
+            let segments = batches.load_next_batch(&mut context).await?;
+            let create_task = |(data, ((run_index, segment_index), work))| {
+                (SegmentTask { run_index, segment_index, work }, data)
+            };
+            let tasks: Vec<_> = segments.into_iter().zip(&mut log_tasks).map(create_task).collect();
+            let query = query.clone();
             for task in context.backend.compute_heavy(move || execute_scan(&query, &tasks)).await?.tasks {
                 reranker.work.scanned_code_count += task.scanned_code_count;
                 replies.extend(task.steps);

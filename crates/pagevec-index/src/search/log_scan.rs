@@ -7,7 +7,8 @@ use super::pool::Pool;
 use super::segment_scan::{ScanCache, SegmentScan};
 use super::{ScanQuery, SearchBackend};
 use crate::{
-    Extent, Filter, FormatError, LogEntry, LogIndex, PageLister, PageStage, PatternScan, SegmentData,
+    Extent, Filter, FormatError, LoadedPages, LogEntry, LogIndex, PageBatches, PageHost, PageLister,
+    PageStage, PatternScan, SegmentData,
 };
 
 /// The state after scanning a prefix of the log, in commit order.
@@ -20,37 +21,43 @@ pub(super) struct LogScan {
     pub scanned_code_count: u64,
 }
 
-/// Returns the segments of `entries`, with their superseded rows and the pages that the filter needs.
-pub(super) async fn load_log_segments<B: SearchBackend>(
+/// Prepares the loads of the pages that the filter needs for `entries`, whose segments lack their superseded rows.
+pub(super) fn create_log_batches<'a, B: SearchBackend>(
     context: &Context<'_, B>,
-    entries: &[&LogEntry],
-) -> Result<Vec<SegmentData>, B::Error> {
-    let filter = context.query.get_filter();
-    let create_data = |entry: &&LogEntry| {
+    entries: impl Iterator<Item = &'a LogEntry>,
+) -> PageBatches {
+    let create_data = |entry: &LogEntry| {
         let mut data = SegmentData::new(entry.index.get_segment().clone());
         data.deleted.extend((!entry.superseded.is_empty()).then(|| entry.superseded.clone()));
         data
     };
-    let mut segments = Vec::from_iter(entries.iter().map(create_data));
-    for stage in [PageStage::Filter, PageStage::Postings] {
-        let extents: Vec<_> =
-            segments.iter().map(|data| filter.list_pages(stage, data)).collect::<Result<_, _>>()?;
-        if extents.iter().all(Vec::is_empty) {
-            continue;
-        }
-        let mut pages = context.backend.load_pages(extents.concat()).await?.into_iter();
-        for (data, extents) in segments.iter_mut().zip(extents) {
-            data.pages.extend(pages.by_ref().take(extents.len()));
-        }
+    PageBatches::new(entries.map(create_data).collect(), context.backend.get_max_page_batch_bytes())
+}
+
+/// Loads the pages of log objects.
+impl<B: SearchBackend> PageHost for &Context<'_, B> {
+    type Error = B::Error;
+
+    async fn list_pages(&mut self, stage: PageStage, data: &SegmentData) -> Result<Vec<Extent>, B::Error> {
+        Ok(self.query.get_filter().list_pages(stage, data)?)
     }
-    let Some(filter) = filter.get_pattern_filter(PageStage::Strings).cloned() else { return Ok(segments) };
-    let backend = context.backend;
-    let mut scan = backend.compute_heavy(move || PatternScan::new(&filter, segments)).await?;
-    while let Some(extents) = scan.list_next_pages(PatternScan::DEFAULT_GROUP_BYTES) {
-        let pages = backend.load_pages(extents).await?;
-        scan = backend.compute_heavy(move || scan.match_pages(&pages)).await?;
+
+    async fn load_pages(&mut self, stage: PageStage, extents: Vec<Extent>) -> Result<LoadedPages, B::Error> {
+        self.backend.load_pages(stage, extents).await
     }
-    Ok(scan.into_segments())
+
+    async fn scan_patterns(&mut self, segments: Vec<SegmentData>) -> Result<Vec<SegmentData>, B::Error> {
+        let Some(filter) = self.query.get_pattern_filter(PageStage::Strings).cloned() else {
+            return Ok(segments);
+        };
+        let backend = self.backend;
+        let mut scan = backend.compute_heavy(move || PatternScan::new(&filter, segments)).await?;
+        while let Some(extents) = scan.list_next_pages(PatternScan::DEFAULT_GROUP_BYTES) {
+            let loaded = Arc::new(backend.load_pages(PageStage::Strings, extents).await?);
+            scan = backend.compute_heavy(move || scan.match_pages(&loaded.pages)).await?;
+        }
+        Ok(scan.into_segments())
+    }
 }
 
 impl LogScan {
@@ -63,7 +70,7 @@ impl LogScan {
     }
 
     /// Scans the remaining objects of the log, or all of them if it supersedes a row that was found.
-    pub async fn extend<B: SearchBackend>(&mut self, context: &Context<'_, B>) -> Result<(), B::Error> {
+    pub async fn extend<B: SearchBackend>(&mut self, mut context: &Context<'_, B>) -> Result<(), B::Error> {
         let is_superseded = |(source, position)| {
             context.get_log_entry(source).is_some_and(|entry| entry.superseded.contains(position))
         };
@@ -72,19 +79,23 @@ impl LogScan {
         {
             *self = Self::new(&self.query, self.initial_bound);
         }
-        let (query, entries) = (&self.query, &context.log.get_entries()[self.extents.len()..]);
-        let segments = load_log_segments(context, &Vec::from_iter(entries)).await?;
-        let inputs = Vec::from_iter(entries.iter().map(|entry| entry.index.clone()).zip(segments));
-        let run_count = context.index.get_runs().len();
-        if inputs.is_empty() || !query.get_filter().is_some_and(Filter::is_costly) {
-            return Ok(self.scan_objects(&inputs, run_count)?);
+        let (entries, run_count) = (context.log.get_entries(), context.index.get_runs().len());
+        let mut batches = create_log_batches(context, entries[self.extents.len()..].iter());
+        while !batches.is_finished() {
+            let segments = batches.load_next_batch(&mut context).await?;
+            let indexes = entries[self.extents.len()..].iter().map(|entry| entry.index.clone());
+            let inputs = Vec::from_iter(indexes.zip(segments));
+            if !self.query.get_filter().is_some_and(Filter::is_costly) {
+                self.scan_objects(&inputs, run_count)?;
+                continue;
+            }
+            // If the future is dropped, the next call starts again.
+            let mut scan = std::mem::replace(self, Self::new(&self.query, self.initial_bound));
+            *self = context
+                .backend
+                .compute_heavy(move || scan.scan_objects(&inputs, run_count).map(|()| scan))
+                .await?;
         }
-        // If the future is dropped, the next call starts again.
-        let mut scan = std::mem::replace(self, Self::new(&self.query, self.initial_bound));
-        *self = context
-            .backend
-            .compute_heavy(move || scan.scan_objects(&inputs, run_count).map(|()| scan))
-            .await?;
         Ok(())
     }
 

@@ -46,11 +46,22 @@ impl Deployment {
     }
 
     pub async fn start_node(&self, seed: u64, role: Role, memory_bytes: u64) -> Arc<Node> {
+        self.start_configured_node(seed, role, memory_bytes, |_| {}).await
+    }
+
+    pub async fn start_configured_node(
+        &self,
+        seed: u64,
+        role: Role,
+        memory_bytes: u64,
+        configure: impl FnOnce(&mut NodeConfig),
+    ) -> Arc<Node> {
         let (environment, address) = (Environment::simulated(seed), format!("node-{seed}:1"));
         let link = StoreLink::new(self.bucket.clone(), (role == Role::Query).then_some(seed as usize));
         let store = Store::new(Arc::new(link), environment.clone());
         let mut config = NodeConfig::new(role, memory_bytes, address.clone());
         config.indexer.flush_interval = Some(Duration::from_secs(1));
+        configure(&mut config);
         Node::start(config, store, environment, self.network.bind(&address)).await.unwrap()
     }
 

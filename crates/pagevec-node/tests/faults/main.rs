@@ -1,5 +1,6 @@
 //! The latencies and the refusals of whole fleets under overload and faults, in simulated time.
 
+mod bounded_memory;
 mod client;
 mod expensive_queries;
 mod fleet;

@@ -1,5 +1,7 @@
 //! The rules by which the pool grants memory.
 
+use pagevec_index::PageStage;
+
 /// This fraction of the pool is the express region, up to [`MAX_EXPRESS_BYTES`].
 const EXPRESS_DIVISOR: usize = 4;
 const MAX_EXPRESS_BYTES: usize = 256 << 20;
@@ -9,7 +11,7 @@ const MIN_FREE_EXPRESS_COUNT: usize = 8;
 /// Unless it is a single reservation, a class has no more than this in the general region. More large requests at
 /// once would only take CPU time and store bandwidth from the small ones.
 const MAX_CLASS_BYTES: usize = 768 << 20;
-/// The same limit for [`MemoryClass::Scan`], as a fraction of the node's memory. One request can have many batches.
+/// The same limit for the class of each [`PageStage`], as a fraction of the node's memory. One request can have many batches.
 const SCAN_DIVISOR: usize = 8;
 /// [`MemoryClass::Load`] has at most half of the node's memory in each region, or this if it is more.
 const MIN_LOAD_BYTES: usize = 16 << 20;
@@ -37,10 +39,29 @@ pub enum MemoryClass {
     Filter,
     /// The segments that a batch loads beyond the limit on concurrent batches.
     Batch,
-    /// The ids and columns that a batch of segments needs.
+    /// The pages of [`PageStage::Filter`] that a batch of segments needs. It holds them while it waits for those of the
+    /// later stages, so each stage has its own class.
     Scan,
+    ScanPostings,
+    ScanStrings,
+    ScanMask,
+    ScanColumns,
+    ScanKeys,
     /// The read buffer of a page.
     Load,
+}
+
+impl From<PageStage> for MemoryClass {
+    fn from(stage: PageStage) -> Self {
+        match stage {
+            PageStage::Filter => Self::Scan,
+            PageStage::Postings => Self::ScanPostings,
+            PageStage::Strings => Self::ScanStrings,
+            PageStage::Mask => Self::ScanMask,
+            PageStage::Columns => Self::ScanColumns,
+            PageStage::Keys => Self::ScanKeys,
+        }
+    }
 }
 
 pub(super) const CLASS_COUNT: usize = MemoryClass::Load as usize + 1;
@@ -86,8 +107,8 @@ impl Capacity {
     /// Returns the limit for several reservations of `class` in the general region.
     pub fn get_class_bytes(self, class: MemoryClass) -> usize {
         match class {
-            MemoryClass::Scan => self.scan_bytes,
             MemoryClass::Load => self.load_bytes,
+            _ if class >= MemoryClass::Scan => self.scan_bytes,
             _ => MAX_CLASS_BYTES,
         }
     }

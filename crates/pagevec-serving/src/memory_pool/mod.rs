@@ -26,7 +26,7 @@ use crate::segments::PageKey;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 const CONTENTION_SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
 /// A body or a result up to this size is bounded by the number of requests alone, and never locks the pool.
-const MAX_EXEMPT_BYTES: usize = 256 << 10;
+pub(crate) const MAX_EXEMPT_BYTES: usize = 256 << 10;
 
 /// Bounds on the size of the pool.
 #[derive(Clone, Copy, Debug)]

@@ -10,8 +10,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_error::{Error, Result};
 use pagevec_index::{
-    Extent, IndexView, RangeRead, RangeScorer, ScanQuery, ScanReply, ScoredRange, Search, SearchBackend,
-    SectionPage, SegmentTask,
+    Extent, IndexView, LoadedPages, PageStage, RangeRead, RangeScorer, ScanQuery, ScanReply, ScoredRange,
+    Search, SearchBackend, SegmentTask,
 };
 use pagevec_storage::{Priority, retry_on_corruption};
 use parking_lot::Mutex;
@@ -265,9 +265,13 @@ impl SearchBackend for Backend<'_> {
             .await
     }
 
-    async fn load_pages(&self, extents: Vec<Extent>) -> Result<Vec<Arc<SectionPage>>> {
+    async fn load_pages(&self, stage: PageStage, extents: Vec<Extent>) -> Result<LoadedPages> {
         let _stage = enter_stage(Stage::Read);
-        self.segments.load_pages(&self.reads.artifacts.namespace, extents).await
+        self.segments.load_pages(&self.reads.artifacts.namespace, stage, extents).await
+    }
+
+    fn get_max_page_batch_bytes(&self) -> u64 {
+        self.segments.get_max_page_batch_bytes()
     }
 
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
-use pagevec_error::Result;
+use pagevec_error::{Error, Result};
 use pagevec_index::{
-    Extent, Filter, LogMask, PageLister, PageStage, PatternScan, RowBatch, RowId, RowLocation, SegmentData,
-    SelectMatch, SelectMode, SelectQuery, SelectReply, decode_rows, execute_select, verify_records,
+    Extent, Filter, LoadedPages, LogMask, PageBatches, PageHost, PageLister, PageStage, PatternScan,
+    RowBatch, RowId, RowLocation, SegmentData, SelectMatch, SelectMode, SelectQuery, SelectReply,
+    decode_rows, execute_select, verify_records,
 };
 use rustc_hash::FxHashMap;
 
@@ -127,12 +127,28 @@ impl QueryService {
             let id = entry.index.get_segment().get_run_id();
             includes_log && log_query.get_positions().is_none_or(|positions| positions.contains_key(&id))
         };
-        let entries = Vec::from_iter(version.log.get_entries().iter().filter(is_selected));
-        let log_segments = self.load_log_segments(namespace, entries, &log_query).await?;
+        let segments = version.log.get_entries().iter().filter(is_selected).map(|entry| SegmentData {
+            deleted: vec![entry.superseded.clone()],
+            ..SegmentData::new(entry.index.get_segment().clone())
+        });
+        let mut batches =
+            PageBatches::new(segments.collect(), self.segment_client.get_max_page_batch_bytes());
+        let mut earlier_reply = None;
+        let log_segments = loop {
+            let mut host = LogPageHost { service: self, namespace, query: &log_query };
+            let segments = batches.load_next_batch(&mut host).await?;
+            if batches.is_finished() {
+                break segments;
+            }
+            let select_in_batch = move || {
+                extend_reply(earlier_reply, &log_query, &segments).map(|reply| (Some(reply), log_query))
+            };
+            (earlier_reply, log_query) = self.environment.compute(select_in_batch).await?;
+        };
         let log = version.log.clone();
         let is_short = log.get_entries().is_empty() && log_query.filter.is_none();
         let select_in_log = move || {
-            let log_reply = execute_select(&log_query, &log_segments);
+            let log_reply = extend_reply(earlier_reply, &log_query, &log_segments);
             let run_filter = match log_query.filter {
                 // The owners then need no log for a lookup by id.
                 Some(Filter::IdIn(set)) => {
@@ -152,47 +168,56 @@ impl QueryService {
         let run_reply = self.segment_client.select_with_mask(&runs, run_query, log_mask).await?;
         Ok(SelectReply::merge(vec![run_reply, log_reply?], &mode))
     }
+}
 
-    /// Returns the segments of `entries`, with the pages that `query` needs.
-    async fn load_log_segments(
-        &self,
-        namespace: &Namespace,
-        entries: Vec<&pagevec_index::LogEntry>,
-        query: &SelectQuery,
-    ) -> Result<Vec<SegmentData>> {
-        let load_pages = |extents| self.segment_client.load_pages(&namespace.name, extents);
-        let mut segments = Vec::from_iter(entries.into_iter().map(|entry| SegmentData {
-            deleted: vec![entry.superseded.clone()],
-            ..SegmentData::new(entry.index.get_segment().clone())
-        }));
-        for stage in PageStage::ALL {
-            let mut loads = Vec::new();
-            for data in &mut segments {
-                let extents = query.list_pages(stage, data)?;
-                if !extents.is_empty() {
-                    loads
-                        .push(async move { load_pages(extents).await.map(|pages| data.pages.extend(pages)) });
-                }
-            }
-            try_join_all(loads).await?;
-            if let Some(filter) = query.get_pattern_filter(stage).cloned() {
-                let environment = &self.environment;
-                let mut scan = environment.compute_heavy(move || PatternScan::new(&filter, segments)).await?;
-                while let Some(extents) = scan.list_next_pages(PatternScan::DEFAULT_GROUP_BYTES) {
-                    let (pages, mut is_finished) = (Arc::new(load_pages(extents).await?), false);
-                    while !is_finished {
-                        let (pages, clock) = (pages.clone(), environment.clone());
-                        let match_slice = move || {
-                            scan.match_slice(&pages, || clock.get_thread_cpu_time())
-                                .map(|is_last| (scan, is_last))
-                        };
-                        (scan, is_finished) = environment.compute_heavy(match_slice).await?;
-                    }
-                }
-                segments = scan.into_segments();
+/// Executes `query` on `segments`, and merges the result into `earlier_reply`.
+fn extend_reply(
+    earlier_reply: Option<SelectReply>,
+    query: &SelectQuery,
+    segments: &[SegmentData],
+) -> Result<SelectReply> {
+    let reply = execute_select(query, segments)?;
+    let Some(earlier_reply) = earlier_reply else { return Ok(reply) };
+    Ok(SelectReply::merge([earlier_reply, reply], &query.mode))
+}
+
+/// Loads the pages of log objects that `query` needs.
+struct LogPageHost<'a> {
+    service: &'a QueryService,
+    namespace: &'a Namespace,
+    query: &'a SelectQuery,
+}
+
+impl PageHost for LogPageHost<'_> {
+    type Error = Error;
+
+    async fn list_pages(&mut self, stage: PageStage, data: &SegmentData) -> Result<Vec<Extent>> {
+        Ok(self.query.list_pages(stage, data)?)
+    }
+
+    async fn load_pages(&mut self, stage: PageStage, extents: Vec<Extent>) -> Result<LoadedPages> {
+        self.service.segment_client.load_pages(&self.namespace.name, stage, extents).await
+    }
+
+    async fn scan_patterns(&mut self, segments: Vec<SegmentData>) -> Result<Vec<SegmentData>> {
+        let Some(filter) = self.query.get_pattern_filter(PageStage::Strings).cloned() else {
+            return Ok(segments);
+        };
+        let environment = &self.service.environment;
+        let mut scan = environment.compute_heavy(move || PatternScan::new(&filter, segments)).await?;
+        while let Some(extents) = scan.list_next_pages(PatternScan::DEFAULT_GROUP_BYTES) {
+            let (loaded, mut is_finished) =
+                (Arc::new(self.load_pages(PageStage::Strings, extents).await?), false);
+            while !is_finished {
+                let (loaded, clock) = (loaded.clone(), environment.clone());
+                let match_slice = move || {
+                    scan.match_slice(&loaded.pages, || clock.get_thread_cpu_time())
+                        .map(|is_last| (scan, is_last))
+                };
+                (scan, is_finished) = environment.compute_heavy(match_slice).await?;
             }
         }
-        Ok(segments)
+        Ok(scan.into_segments())
     }
 }
 

@@ -15,8 +15,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_cluster::{Cluster, Health, Member};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
-    Extent, Filter, IndexView, LogMask, Patch, RowLocation, ScanFilter, ScanQuery, ScanReply, SectionPage,
-    SegmentTask, SelectQuery, SelectReply,
+    Extent, Filter, IndexView, LoadedPages, LogMask, PageStage, Patch, RowLocation, ScanFilter, ScanQuery,
+    ScanReply, SegmentTask, SelectQuery, SelectReply,
 };
 use pagevec_storage::{WakeFilter, send_hedged};
 use parking_lot::Mutex;
@@ -209,8 +209,18 @@ impl SegmentClient {
     }
 
     /// Loads pages of log objects through the cache.
-    pub async fn load_pages(&self, namespace: &str, extents: Vec<Extent>) -> Result<Vec<Arc<SectionPage>>> {
-        self.loader.load_pages(&NamespaceKey::new(namespace), extents).await
+    pub async fn load_pages(
+        &self,
+        namespace: &str,
+        stage: PageStage,
+        extents: Vec<Extent>,
+    ) -> Result<LoadedPages> {
+        self.loader.load_stage_pages(&NamespaceKey::new(namespace), stage, extents).await
+    }
+
+    /// Returns the `max_bytes` of the [`pagevec_index::PageBatches`] of log objects.
+    pub fn get_max_page_batch_bytes(&self) -> u64 {
+        self.loader.max_page_batch_bytes
     }
 
     /// Repeats the operation if a segment has no live replica, and the membership has changed meanwhile.

@@ -10,7 +10,9 @@ use futures::future::try_join_all;
 use pagevec_catalog::{ArtifactId, format_part_key};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{CodeWidth, Extent, SectionPage, Segment, SegmentInfo};
+use pagevec_index::{
+    CodeWidth, Extent, LoadedPages, PageMemory, PageStage, SectionPage, Segment, SegmentInfo,
+};
 use pagevec_storage::{PageCache, Priority, Retention, SharedLoad, Store, retry_on_corruption};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -20,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::config::SegmentsConfig;
 use crate::artifacts::Artifacts;
-use crate::memory_pool::{MemoryClass, MemoryPool};
+use crate::memory_pool::{MAX_EXEMPT_BYTES, MemoryClass, MemoryPool};
 use crate::versions::LoadLimits;
 
 /// Caps the admitted bytes on large nodes at what the store delivers in a few seconds.
@@ -32,6 +34,10 @@ const MAX_QUERY_PRIORITY_BYTES: u64 = 4 << 20;
 const MAX_CANCELLABLE_BYTES: u64 = 1 << 20;
 /// Covers the wait for a buffer, all requests and the decoding of the largest segment on a slow link.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(300);
+/// The pages of one stage of a batch take about this fraction of the largest reservation that the pool guarantees.
+const PAGE_BATCH_DIVISOR: u64 = 8;
+/// They are at most about this multiple of [`SegmentsConfig::max_batch_bytes`]. Each batch waits for a round of reads.
+const PAGE_BATCH_FACTOR: u64 = 4;
 
 /// Identifies a cached page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -110,6 +116,8 @@ pub struct PageLoader {
     cold_bytes: AtomicU64,
     /// The limit on `cold_bytes`.
     pub max_cold_bytes: u64,
+    /// The `max_bytes` of [`pagevec_index::PageBatches`].
+    pub max_page_batch_bytes: u64,
     pub memory_pool: Arc<MemoryPool>,
     pub load_limits: LoadLimits,
 }
@@ -118,8 +126,12 @@ impl PageLoader {
     pub fn new(cluster: Arc<Cluster>, store: Store, config: &SegmentsConfig) -> Self {
         let max_cold_bytes = config.memory_bytes.min(MAX_COLD_BYTES);
         let cache = PageCache::new(config.memory_bytes);
+        let memory_pool = MemoryPool::new(config.memory_pool, cache.clone());
         Self {
-            memory_pool: MemoryPool::new(config.memory_pool, cache.clone()),
+            max_page_batch_bytes: (memory_pool.get_guaranteed_reservation_bytes() as u64
+                / PAGE_BATCH_DIVISOR)
+                .min(PAGE_BATCH_FACTOR.saturating_mul(config.max_batch_bytes)),
+            memory_pool,
             load_limits: LoadLimits::new(config.memory_bytes),
             cache,
             cluster,
@@ -270,6 +282,38 @@ impl PageLoader {
                 .map(|extent| self.load_page(namespace, extent, Retention::Transient, Priority::Query)),
         )
         .await
+    }
+
+    /// Like [`Self::load_pages`], but first waits for the memory of all `extents` unless nearly all are cached. The
+    /// caller keeps the pages alive even if the cache evicts them.
+    pub async fn load_stage_pages(
+        self: &Arc<Self>,
+        namespace: &NamespaceKey,
+        stage: PageStage,
+        extents: Vec<Extent>,
+    ) -> Result<LoadedPages> {
+        let (mut pages, mut missing_bytes) = (Vec::with_capacity(extents.len()), 0);
+        for &extent in &extents {
+            match self.cache.get(&namespace.get_page_key(extent)) {
+                Some(page) => pages.push(page),
+                None => missing_bytes += extent.length as usize,
+            }
+        }
+        // The common case, without the cost of one future per page.
+        if pages.len() == extents.len() {
+            return Ok(LoadedPages { pages, memory: None });
+        }
+        drop(pages);
+        let has_columns = matches!(stage, PageStage::Filter | PageStage::Columns);
+        let environment = self.store.get_environment();
+        environment.count_event_if(has_columns, "column outside its segment");
+        environment.count_event_if(!has_columns, "ids outside their segment");
+        let mut memory = None::<PageMemory>;
+        if missing_bytes > MAX_EXEMPT_BYTES {
+            let byte_count = extents.iter().map(|extent| extent.length as usize).sum();
+            memory = Some(Arc::new(self.memory_pool.wait_for_bytes(stage.into(), byte_count).await));
+        }
+        Ok(LoadedPages { pages: self.load_pages(namespace, extents).await?, memory })
     }
 
     /// Like [`Self::load_pages`], but adds no page to the cache.

@@ -7,9 +7,12 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Extent, Filter, PageStage, PatternScan, ScanQuery, Segment, SegmentData};
+use pagevec_index::{
+    Extent, Filter, LoadedPages, PageBatches, PageHost, PageStage, PatternScan, ScanQuery, Segment,
+    SegmentData,
+};
 use pagevec_storage::{Environment, Priority, Retention};
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::batch_permits::{BatchPermit, BatchPermits};
@@ -23,7 +26,7 @@ use super::pages::{NamespaceKey, PageLoader};
 use super::subquery::{
     MaskedSelect, MissPolicy, RunDeletes, SegmentOperation, Subquery, SubqueryItem, SubqueryReply,
 };
-use crate::memory_pool::{MemoryClass, MemoryReservation};
+use crate::memory_pool::MemoryClass;
 use crate::packing::pack_by_bytes;
 use crate::query_costs::{SchedulingTag, SubqueryCost};
 use crate::run_queue::RunQueueMonitor;
@@ -52,13 +55,52 @@ struct Context<O> {
     runs: Vec<RunDeletes>,
 }
 
-/// How the items that are executed together load their pages.
-struct LoadScope {
-    priority: Priority,
-    /// `None` for a search, which must not wait. A holder cannot wait again, so the first load sets the size.
-    page_memory: Option<OnceCell<MemoryReservation>>,
-    /// That of the pattern scan.
+/// Loads the pages of the items that are executed together.
+struct SubqueryPageHost<'a, O> {
+    server: &'a SegmentServer,
+    context: &'a Context<O>,
+    /// That of the pattern scans.
     cost: SubqueryCost,
+}
+
+impl<O: SegmentOperation> PageHost for SubqueryPageHost<'_, O> {
+    type Error = Error;
+
+    async fn list_pages(&mut self, stage: PageStage, data: &SegmentData) -> Result<Vec<Extent>> {
+        let operation = &self.context.operation;
+        if !operation.has_costly_page_list(stage, data) {
+            return Ok(operation.list_pages(stage, data)?);
+        }
+        let (operation, data) = (operation.clone(), data.clone());
+        Ok(self.server.environment.compute_sequential(move || operation.list_pages(stage, &data)).await?)
+    }
+
+    async fn load_pages(&mut self, stage: PageStage, extents: Vec<Extent>) -> Result<LoadedPages> {
+        self.server.loader.load_stage_pages(&self.context.namespace, stage, extents).await
+    }
+
+    async fn scan_patterns(&mut self, segments: Vec<SegmentData>) -> Result<Vec<SegmentData>> {
+        if self.context.operation.get_pattern_filter(PageStage::Strings).is_none() {
+            return Ok(segments);
+        }
+        self.server.scan_patterns(self.context, segments, &mut self.cost).await
+    }
+}
+
+/// The tasks of a subquery, which get their pages in batches.
+struct InputBatches<'a, O: SegmentOperation> {
+    tasks: std::vec::IntoIter<O::Task>,
+    batches: PageBatches,
+    host: SubqueryPageHost<'a, O>,
+}
+
+impl<O: SegmentOperation> InputBatches<'_, O> {
+    /// See [`PageBatches::load_next_batch`].
+    async fn load_next_batch(&mut self) -> Result<Option<Vec<Input<O>>>> {
+        let segments = self.batches.load_next_batch(&mut self.host).await?;
+        let inputs = Vec::from_iter(self.tasks.by_ref().take(segments.len()).zip(segments));
+        Ok((!inputs.is_empty()).then_some(inputs))
+    }
 }
 
 /// An item, with its segment if that is resident.
@@ -178,40 +220,42 @@ impl SegmentServer {
         // The strings of a segment can be much larger than the segment, and only batches limit their concurrency.
         let has_pattern = context.operation.get_filter().is_some_and(Filter::has_pattern);
         if is_long || is_large || has_pattern || (context.operation.is_background() && reply.has_loaded) {
-            for Computation { outputs, cost, .. } in self.execute_in_batches(&context, accepted).await? {
+            for (outputs, cost) in self.execute_in_batches(&context, accepted).await? {
                 reply.outputs.extend(outputs);
                 reply.cost.cpu_time += cost.cpu_time;
                 reply.cost.queue_delay = reply.cost.queue_delay.max(cost.queue_delay);
             }
         } else if !accepted.is_empty() {
-            let mut scope =
-                LoadScope { priority: Priority::Query, page_memory: None, cost: SubqueryCost::default() };
-            let inputs = self.load_inputs(&context, accepted, &mut scope).await?;
+            let task_count = accepted.len();
+            let mut batches = self.load_inputs(&context, accepted, Priority::Query).await?;
             let is_heavy = context.operation.is_heavy();
             let is_short = !is_heavy
                 && !has_many_rows
-                && inputs.len().saturating_mul(context.operation.estimate_task_cost())
+                && task_count.saturating_mul(context.operation.estimate_task_cost())
                     <= self.config.max_inline_task_count;
             let operation = &context.operation;
             let is_measured = !operation.has_bounded_tasks();
-            // A short scan takes less time than a handoff to another thread and back.
-            // The size of a segment does not bound the time of a phrase, and only compute threads can be cancelled.
-            let is_inline = is_short
-                && !operation.get_filter().is_some_and(Filter::is_costly)
-                && (!is_measured || self.scheduler.has_inline_time());
-            if is_inline
-                && !(reply.has_loaded
-                    || operation.is_long()
-                    || operation.is_background()
-                    || tag.is_backlogged
-                    || is_spared)
-            {
-                self.check_queue_delay()?;
-            }
-            self.environment.count_event_if(true, "subquery execution");
-            if is_inline && !is_measured {
-                reply.outputs.push(operation.execute(inputs)?);
-            } else {
+            while let Some(inputs) = batches.load_next_batch().await? {
+                // A short scan takes less time than a handoff to another thread and back.
+                // The size of a segment does not bound the time of a phrase, and only compute threads can be cancelled.
+                let is_inline = is_short
+                    && !operation.get_filter().is_some_and(Filter::is_costly)
+                    && (!is_measured || self.scheduler.has_inline_time());
+                if is_inline
+                    && reply.outputs.is_empty()
+                    && !(reply.has_loaded
+                        || operation.is_long()
+                        || operation.is_background()
+                        || tag.is_backlogged
+                        || is_spared)
+                {
+                    self.check_queue_delay()?;
+                }
+                self.environment.count_event_if(reply.outputs.is_empty(), "subquery execution");
+                if is_inline && !is_measured {
+                    reply.outputs.push(operation.execute(inputs)?);
+                    continue;
+                }
                 let mut computation = Computation::new(operation.clone(), inputs, true);
                 if is_inline {
                     self.scheduler.run_inline_slice(&mut computation)?;
@@ -223,8 +267,9 @@ impl SegmentServer {
                         .finish_computation(computation, tag, context.arrival_time, is_heavy)
                         .await?;
                 }
-                reply.outputs = computation.outputs;
-                reply.cost = computation.cost;
+                self.add_outputs(operation, &mut reply.outputs, computation.outputs).await;
+                reply.cost.cpu_time += computation.cost.cpu_time;
+                reply.cost.queue_delay += computation.cost.queue_delay;
             }
         }
         self.scanned_code_counter.increment(reply.outputs.iter().map(O::count_scanned_codes).sum());
@@ -268,7 +313,7 @@ impl SegmentServer {
         self: &Arc<Self>,
         context: &Context<O>,
         items: Vec<AcceptedItem<O>>,
-    ) -> Result<Vec<Computation<O>>> {
+    ) -> Result<Vec<(Vec<O::Output>, SubqueryCost)>> {
         let max_bytes = self.get_max_batch_bytes();
         // The segments are looked up again per batch, so a waiting batch keeps no evicted page alive.
         let batches =
@@ -277,39 +322,58 @@ impl SegmentServer {
         let execute_batch = |batch: Vec<SubqueryItem<O::Task>>| async move {
             let start_time = Instant::now();
             let permit = self.acquire_batch_permit(context, &batch).await;
-            let permit_delay = start_time.elapsed();
+            let mut cost = SubqueryCost { queue_delay: start_time.elapsed(), ..SubqueryCost::default() };
             let look_up = |item: SubqueryItem<O::Task>| {
                 let segment = self.loader.cache.get(&context.namespace.get_segment_key(item.page));
                 (item, segment)
             };
-            let mut scope = LoadScope {
-                priority: Priority::Warming,
-                page_memory: Some(OnceCell::new()),
-                cost: SubqueryCost::default(),
-            };
-            let inputs =
-                self.load_inputs(context, batch.into_iter().map(look_up).collect(), &mut scope).await?;
-            let load_end_time = Instant::now();
-            let _execution = permit.execution_lock.lock().await;
-            // Each output can have as many rows as the whole result.
-            let mut computation = Computation::new(context.operation.clone(), inputs, false);
-            computation.cost.queue_delay = permit_delay + scope.cost.queue_delay + load_end_time.elapsed();
-            let mut computation = self
-                .scheduler
-                .finish_computation(computation, context.tag, context.arrival_time, false)
-                .await?;
-            computation.cost.cpu_time += scope.cost.cpu_time;
-            Ok(computation)
+            let items = batch.into_iter().map(look_up).collect();
+            let (mut batches, mut outputs) =
+                (self.load_inputs(context, items, Priority::Warming).await?, Vec::new());
+            while let Some(inputs) = batches.load_next_batch().await? {
+                let load_end_time = Instant::now();
+                let _execution = permit.execution_lock.lock().await;
+                cost.queue_delay += load_end_time.elapsed();
+                // Each output can have as many rows as the whole result.
+                let computation = Computation::new(context.operation.clone(), inputs, false);
+                let computation = self
+                    .scheduler
+                    .finish_computation(computation, context.tag, context.arrival_time, false)
+                    .await?;
+                self.add_outputs(&context.operation, &mut outputs, computation.outputs).await;
+                cost.cpu_time += computation.cost.cpu_time;
+                cost.queue_delay += computation.cost.queue_delay;
+            }
+            cost.cpu_time += batches.host.cost.cpu_time;
+            cost.queue_delay += batches.host.cost.queue_delay;
+            Ok((outputs, cost))
         };
         futures::stream::iter(batches).map(execute_batch).buffered(CONCURRENT_BATCH_COUNT).try_collect().await
     }
 
-    async fn load_inputs<O: SegmentOperation>(
-        self: &Arc<Self>,
-        context: &Context<O>,
+    /// Adds the `new_outputs` of a batch of pages to the `outputs` of the earlier batches.
+    async fn add_outputs<O: SegmentOperation>(
+        &self,
+        operation: &Arc<O>,
+        outputs: &mut Vec<O::Output>,
+        mut new_outputs: Vec<O::Output>,
+    ) {
+        if !outputs.is_empty() {
+            let operation = operation.clone();
+            new_outputs.append(outputs);
+            new_outputs =
+                self.environment.compute_sequential(move || operation.merge_outputs(new_outputs)).await;
+        }
+        *outputs = new_outputs;
+    }
+
+    /// Loads the segments of `items` at `priority`, with their deletes and overlays.
+    async fn load_inputs<'a, O: SegmentOperation>(
+        self: &'a Arc<Self>,
+        context: &'a Context<O>,
         items: Vec<AcceptedItem<O>>,
-        scope: &mut LoadScope,
-    ) -> Result<Vec<Input<O>>> {
+        priority: Priority,
+    ) -> Result<InputBatches<'a, O>> {
         let mut inputs = Vec::with_capacity(items.len());
         let mut incomplete_items = Vec::new();
         for (item, segment) in items {
@@ -319,26 +383,24 @@ impl SegmentServer {
             }
         }
         if !incomplete_items.is_empty() {
-            let loads = incomplete_items.into_iter().map(|item| self.load_input(context, item, scope));
+            let loads = incomplete_items.into_iter().map(|item| self.load_input(context, item, priority));
             inputs.extend(try_join_all(loads).await?);
         }
-        for stage in PageStage::ALL {
-            self.load_stage(context, stage, &mut inputs, scope).await?;
-            if context.operation.get_pattern_filter(stage).is_some() {
-                inputs = self.scan_patterns(context, inputs, &mut scope.cost).await?;
-            }
-        }
-        Ok(inputs)
+        let (tasks, segments): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
+        Ok(InputBatches {
+            tasks: tasks.into_iter(),
+            batches: PageBatches::new(segments, self.loader.max_page_batch_bytes),
+            host: SubqueryPageHost { server: self, context, cost: SubqueryCost::default() },
+        })
     }
 
-    /// Adds the matches of the filter's patterns to `inputs`. It holds one batch's worth of strings at a time.
+    /// Adds the matches of the filter's patterns to `segments`. It holds one batch's worth of strings at a time.
     async fn scan_patterns<O: SegmentOperation>(
         &self,
         &Context { ref namespace, ref operation, tag, arrival_time, .. }: &Context<O>,
-        inputs: Vec<Input<O>>,
+        segments: Vec<SegmentData>,
         cost: &mut SubqueryCost,
-    ) -> Result<Vec<Input<O>>> {
-        let (tasks, segments): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
+    ) -> Result<Vec<SegmentData>> {
         let operation = operation.clone();
         let begin_scan =
             move || PatternScan::new(operation.get_filter().expect("it has a pattern"), segments);
@@ -346,7 +408,7 @@ impl SegmentServer {
         let is_cacheable = scan.count_pending_bytes() <= self.config.memory_bytes / CACHED_SCAN_DIVISOR;
         while let Some(extents) = scan.list_next_pages(self.get_max_batch_bytes()) {
             let byte_count = extents.iter().map(|extent| extent.length as usize).sum();
-            let memory = self.loader.memory_pool.wait_for_bytes(MemoryClass::Scan, byte_count).await;
+            let memory = self.loader.memory_pool.wait_for_bytes(PageStage::Strings.into(), byte_count).await;
             let pages = if is_cacheable {
                 self.loader.load_pages(namespace, extents).await?
             } else {
@@ -363,54 +425,7 @@ impl SegmentServer {
                 (scan, is_finished) = self.scheduler.run_step(tag, arrival_time, cost, match_slice).await?;
             }
         }
-        Ok(tasks.into_iter().zip(scan.into_segments()).collect())
-    }
-
-    /// Adds the pages of `stage` to `inputs`.
-    async fn load_stage<O: SegmentOperation>(
-        &self,
-        Context { namespace, operation, .. }: &Context<O>,
-        stage: PageStage,
-        inputs: &mut [Input<O>],
-        scope: &LoadScope,
-    ) -> Result<()> {
-        let has_pattern = operation.get_filter().is_some_and(Filter::has_pattern);
-        let mut loads = Vec::new();
-        let mut load_bytes = 0;
-        for (_, data) in inputs {
-            let extents = if operation.has_costly_page_list(stage, data) {
-                let operation = operation.clone();
-                let data = data.clone();
-                self.environment.compute_sequential(move || operation.list_pages(stage, &data)).await?
-            } else {
-                operation.list_pages(stage, data)?
-            };
-            let find_cached = |extent: &Extent| self.loader.cache.get(&namespace.get_page_key(*extent));
-            // The common case, without the cost of one future per segment.
-            if let Some(pages) = extents.iter().map(find_cached).collect::<Option<Vec<_>>>() {
-                data.pages.extend(pages);
-            } else {
-                load_bytes += extents.iter().map(|extent| extent.length as usize).sum::<usize>();
-                let load = self.loader.load_pages(namespace, extents);
-                loads.push(async move { load.await.map(|pages| data.pages.extend(pages)) });
-            }
-        }
-        if !loads.is_empty() {
-            // The pages stay in memory until the items are executed, even if the cache evicts them. A pattern scan
-            // waits for memory, so no reservation precedes it.
-            if let Some(memory) =
-                scope.page_memory.as_ref().filter(|_| !has_pattern || stage > PageStage::Strings)
-            {
-                memory
-                    .get_or_init(|| self.loader.memory_pool.wait_for_bytes(MemoryClass::Scan, load_bytes))
-                    .await;
-            }
-            let has_columns = matches!(stage, PageStage::Filter | PageStage::Columns);
-            self.environment.count_event_if(has_columns, "column outside its segment");
-            self.environment.count_event_if(!has_columns, "ids outside their segment");
-            try_join_all(loads).await?;
-        }
-        Ok(())
+        Ok(scan.into_segments())
     }
 
     /// The common case, without the cost of one future per segment.
@@ -435,19 +450,19 @@ impl SegmentServer {
         self: &Arc<Self>,
         Context { namespace, operation, runs, .. }: &Context<O>,
         (item, segment): AcceptedItem<O>,
-        scope: &LoadScope,
+        priority: Priority,
     ) -> Result<Input<O>> {
         let deletes = &runs[item.run_index];
         let load_segment = async {
             match segment {
                 Some(segment) => Ok(segment),
                 None if item.miss_policy == MissPolicy::LoadTransient => {
-                    self.segment_cache.load_transient(namespace, item.page, scope.priority)?.await
+                    self.segment_cache.load_transient(namespace, item.page, priority)?.await
                 }
                 None if operation.is_background() => {
                     self.segment_cache.load_for_recall_check(namespace, item.page)?.await
                 }
-                None => self.segment_cache.load_on_demand(namespace, item.page, scope.priority)?.await,
+                None => self.segment_cache.load_on_demand(namespace, item.page, priority)?.await,
             }
         };
         let load_deletes = try_join_all(deletes.stored.map(|artifact_id| {

@@ -81,6 +81,11 @@ pub trait SegmentOperation: PageLister + Serialize + DeserializeOwned + Send + S
     }
 
     fn execute(&self, inputs: Vec<(Self::Task, SegmentData)>) -> Result<Self::Output>;
+
+    /// Combines `outputs`, if each of them can be as large as the result.
+    fn merge_outputs(&self, outputs: Vec<Self::Output>) -> Vec<Self::Output> {
+        outputs
+    }
 }
 
 impl SegmentOperation for ScanQuery {
@@ -196,6 +201,10 @@ impl SegmentOperation for MaskedSelect {
         let inputs = inputs.into_iter().map(|(probes, data)| Ok((probes, self.apply_mask(data)?)));
         let (probes, segments): (Vec<_>, Vec<_>) = inputs.collect::<Result<_>>()?;
         Ok(execute_probed_select(&self.query, &segments, &probes)?)
+    }
+
+    fn merge_outputs(&self, outputs: Vec<SelectReply>) -> Vec<SelectReply> {
+        vec![SelectReply::merge(outputs, &self.query.mode)]
     }
 }
 

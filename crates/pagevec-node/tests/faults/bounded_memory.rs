@@ -1,0 +1,120 @@
+//! Work whose memory must not grow with the size of the data, or with the number of namespaces.
+
+use std::time::Duration;
+
+use pagevec_index::{Attributes, Filter, RowId, SearchRequest, Value, WriteRequest};
+use pagevec_node::{
+    GroupCountRequest, GroupKey, LookupRequest, NodeConfig, ReadQuota, ReadRequest, ReadResult, Role, Scope,
+    SortKey,
+};
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::full_logs::Deployment;
+use crate::workload::generate_rows;
+
+const DIMENSION: usize = 8;
+
+/// Returns the output of `work`, and the maximum of `measure_bytes` until then.
+async fn measure_peak_bytes<T>(
+    work: impl Future<Output = T>,
+    measure_bytes: impl Fn() -> usize,
+) -> (T, usize) {
+    let mut peak_bytes = 0;
+    let sample_bytes = async {
+        loop {
+            peak_bytes = peak_bytes.max(measure_bytes());
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let output = tokio::select! {
+        biased;
+        output = work => output,
+        () = sample_bytes => unreachable!(),
+    };
+    (output, peak_bytes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_on_long_strings_load_the_pages_of_a_log_in_batches() {
+    check_queries_on_long_strings(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_on_long_strings_load_the_pages_of_segments_in_batches() {
+    check_queries_on_long_strings(true).await;
+}
+
+/// Each query form needs nearly all pages of one column.
+async fn check_queries_on_long_strings(is_indexed: bool) {
+    const ROW_COUNT: u64 = 2400;
+    const OBJECT_ROW_COUNT: u64 = 100;
+    const STRING_BYTES: usize = 4000;
+    const LIMIT: usize = 60;
+    let get_rank = |id: u64| id * 7 % ROW_COUNT;
+    let format_subject = |id: u64| format!("{:04}", get_rank(id)).repeat(STRING_BYTES / 4);
+    let (deployment, scope) = (Deployment::new(), Scope::anonymous("documents"));
+    let writer = deployment.start_node(1, Role::Query, 256 << 20).await;
+    for start in (0..ROW_COUNT).step_by(OBJECT_ROW_COUNT as usize) {
+        let mut upserts = generate_rows(start..start + OBJECT_ROW_COUNT, DIMENSION);
+        let create_row = |id| Attributes::from_iter([("subject", Value::from(format_subject(id).as_str()))]);
+        upserts.attributes = (start..start + OBJECT_ROW_COUNT).map(create_row).collect();
+        writer.write(&scope, WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();
+    }
+    if is_indexed {
+        let configure = |config: &mut NodeConfig| config.indexer.max_run_row_count = 2 * OBJECT_ROW_COUNT;
+        let indexer = deployment.start_configured_node(2, Role::Indexer, 1 << 30, configure).await;
+        while !writer.describe_namespace(&scope).await.unwrap().is_settled {
+            sleep(Duration::from_secs(1)).await;
+        }
+        indexer.stop();
+    }
+    writer.stop();
+
+    let subjects = Vec::from_iter((0..ROW_COUNT).step_by(4).map(format_subject));
+    let filter = Filter::from_json(&json!(["subject", "In", subjects])).ok();
+    let mut sorted_ids = Vec::from_iter(0..ROW_COUNT);
+    sorted_ids.sort_by_key(|&id| get_rank(id));
+    let vector = generate_rows(0..1, DIMENSION).vectors;
+    let sort_keys = vec![SortKey { attribute: "subject".into(), is_descending: false }];
+    let keys = vec![GroupKey { attribute: "subject".into(), is_per_element: false }];
+    let requests = [
+        ReadRequest::Count(filter.clone()),
+        SearchRequest { filter, vector, top_k: ROW_COUNT as usize, ..SearchRequest::default() }.into(),
+        ReadRequest::Lookup(LookupRequest { limit: LIMIT, sort_keys, ..LookupRequest::default() }),
+        ReadRequest::GroupCounts(GroupCountRequest { filter: None, keys, limit: LIMIT }),
+    ];
+    for (seed, request) in (3..).zip(requests) {
+        let configure = |config: &mut NodeConfig| config.segments.max_batch_bytes = 64 << 10;
+        let node = deployment.start_configured_node(seed, Role::Query, 256 << 20, configure).await;
+        // Its stopped predecessor expires.
+        sleep(Duration::from_secs(60)).await;
+        node.count(&scope, None).await.unwrap();
+        let (requests, quota) = ([request], ReadQuota::default());
+        let read = node.read_batch(&scope, &requests, &quota);
+        let (outcome, peak_bytes) =
+            measure_peak_bytes(read, || node.get_memory_pool().get_used_bytes()).await;
+        match outcome.unwrap().results.remove(0) {
+            ReadResult::Count(count) => assert_eq!(count, ROW_COUNT / 4),
+            ReadResult::Hits(hits) => {
+                let mut ids = Vec::from_iter(hits.into_iter().map(|hit| hit.id));
+                ids.sort();
+                assert_eq!(ids, Vec::from_iter((0..ROW_COUNT).step_by(4).map(RowId::Integer)));
+            }
+            ReadResult::Rows(rows) => {
+                assert!(
+                    rows.into_iter().map(|row| row.id).eq(sorted_ids[..LIMIT].iter().map(|&id| id.into()))
+                )
+            }
+            ReadResult::Groups(groups) => {
+                let create_group = |&id: &u64| (vec![Some(Value::from(format_subject(id).as_str()))], 1);
+                let groups = groups.into_iter().map(|group| (group.values, group.row_count));
+                assert!(groups.eq(sorted_ids[..LIMIT].iter().map(create_group)));
+            }
+        }
+        let column_bytes = ROW_COUNT as usize * STRING_BYTES;
+        assert!((1..column_bytes / 2).contains(&peak_bytes), "node {seed} has reserved {peak_bytes} bytes");
+        assert_eq!(node.get_memory_pool().get_used_bytes(), 0);
+        node.stop();
+    }
+}
