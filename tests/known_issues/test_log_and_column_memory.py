@@ -90,8 +90,6 @@ def test_filtered_search_on_long_strings_stays_within_the_memory(cluster):
         raise ColumnPagesExceededMemory(f"one search added {growth_mib} MiB with --memory={MEMORY_MIB}MiB")
 
 
-# Not strict, because the number of waiting logs depends on the speed of the flushes.
-@pytest.mark.xfail(raises=LogsExceededIndexerMemory, strict=False)
 def test_indexer_does_not_hold_the_logs_that_wait_for_their_flush(cluster):
     namespaces = [f"matter-{index}" for index in range(48)]
     # This leaves room for the 8 concurrent flushes of the indexer.

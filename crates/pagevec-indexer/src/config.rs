@@ -87,6 +87,8 @@ pub struct IndexerConfig {
     pub max_small_log_bytes: u64,
     /// Bytes of codes and ids from which a log is indexed at once if it is searched. Each search scans all of them.
     pub max_searched_log_bytes: u64,
+    /// Bytes of all logs that are loaded before their flush is admitted. Indexer memory can lower it.
+    pub max_preloaded_log_bytes: u64,
     /// Time after a write by which the objects are listed, if that is less than half of `erasure_deadline`.
     pub max_listing_delay: Duration,
     /// Time after the proof of a purge at which the objects are listed again, for late uploads.
@@ -169,6 +171,7 @@ impl Default for IndexerConfig {
             max_small_log_entry_count: 32,
             max_small_log_bytes: 512 << 10,
             max_searched_log_bytes: 3 << 20,
+            max_preloaded_log_bytes: u64::MAX,
             max_listing_delay: Duration::MAX,
             purge_relisting_delay: Duration::from_secs(3600),
             gc_grace: Duration::from_secs(30),

@@ -19,6 +19,7 @@ use crate::placement::fleet_monitor::FleetMonitor;
 use crate::scheduling::admission::AdmissionQueues;
 use crate::scheduling::flush_budget::FlushBudget;
 use crate::scheduling::flush_policy::FlushPolicy;
+use crate::scheduling::log_budget::LogBudget;
 use crate::scheduling::supervisor::Supervisor;
 use crate::scheduling::term::CatalogClient;
 use crate::transfer::export_service::ExportService;
@@ -55,6 +56,7 @@ impl Indexer {
             head_reader: serving.head_reader.clone(),
             version_cache: serving.version_cache.clone(),
             commit_client: serving.commit_client.clone(),
+            log_budget: LogBudget::new(member.memory_bytes, config.max_preloaded_log_bytes),
         };
         let budget = Arc::new(MemoryBudget::new(member.memory_bytes));
         let reader = SourceReader { environment: environment.clone(), budget: budget.clone() };

@@ -59,7 +59,7 @@ pub use segments::{
     SegmentClient, SegmentLocator, SegmentsConfig, TrafficSample, compute_shard_capacity, list_layer_pages,
 };
 pub use serving::Serving;
-pub use versions::{Derivation, LoadedIndex, LoadedVersion, Prepare, Refresh, VersionCache};
+pub use versions::{Derivation, IndexVersion, LoadedIndex, LoadedVersion, Prepare, Refresh, VersionCache};
 pub use write::{
     BackupReceipts, BackupSnapshot, CommitClient, Committed, Control, CopyChange, ImportContent,
     ImportRequest, IndexChange, RestoreChange, StoredReceipts, WriteTargets, conform_import_part,

@@ -57,7 +57,7 @@ pub struct BuildInput {
 
 impl BuildInput {
     /// Describes a build at the root of the index of `snapshot` that adds no rows.
-    pub fn new(snapshot: &LoadedVersion, validation_set: Arc<ValidationSet>) -> Self {
+    pub fn new<L>(snapshot: &LoadedVersion<L>, validation_set: Arc<ValidationSet>) -> Self {
         Self {
             schema: snapshot.get_schema().clone(),
             partition_key: snapshot.get_schema().get_partition_key().map(str::to_owned),

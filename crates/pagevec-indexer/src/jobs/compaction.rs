@@ -7,7 +7,7 @@ use futures::FutureExt;
 use pagevec_catalog::{EditInput, Layout, ManifestEdit};
 use pagevec_cluster::Role;
 use pagevec_error::Result;
-use pagevec_serving::LoadedVersion;
+use pagevec_serving::IndexVersion;
 use pagevec_serving::state::Manifest;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -140,7 +140,7 @@ fn start_batch(launcher: &mut JobLauncher, batch: Vec<Compaction>, is_key_conver
 /// locked for `job`. Without `is_key_conversion`, a compaction of only unconverted runs leaves them so.
 async fn run_compactions(
     job: Job,
-    snapshot: Arc<LoadedVersion>,
+    snapshot: Arc<IndexVersion>,
     compactions: Vec<Compaction>,
     is_key_conversion: bool,
     now_ms: u64,

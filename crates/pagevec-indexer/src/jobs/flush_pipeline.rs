@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_serving::LoadedVersion;
+use pagevec_serving::IndexVersion;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -105,7 +105,7 @@ impl MaintenanceJob for FlushJob {
 
 /// The log entries of `snapshot` from `first_entry_index` on. The predecessors flush the earlier ones.
 struct LogRange {
-    snapshot: Arc<LoadedVersion>,
+    snapshot: Arc<IndexVersion>,
     first_entry_index: usize,
     /// Whether its size has started the flush.
     is_large: bool,
@@ -120,7 +120,7 @@ async fn flush_range(
     let start_head = range.snapshot.head.clone();
     let is_large = range.is_large;
     let (snapshot, output) = match predecessor {
-        None => (range.snapshot, None),
+        None => (job.retry_step(|| job.term.load_log(&range.snapshot)).await?, None),
         Some(predecessor) => {
             job.steps.is_local = false;
             let entries = &start_head.log[range.first_entry_index..];
@@ -137,7 +137,8 @@ async fn flush_range(
             }
             let environment = job.term.catalog.store.get_environment();
             environment.count_event_if(true, "pipelined flush");
-            let entry_count = entries.len();
+            let (current, entry_count) =
+                (job.retry_step(|| job.term.load_log(&current)).await?, entries.len());
             (Arc::new(environment.compute(move || current.truncate_log(entry_count)).await), output)
         }
     };
@@ -150,16 +151,13 @@ async fn flush_range(
 /// Builds the rows that `range` upserts, unless it patches one. They must fit into one run, because concurrent builds would
 /// divide the root region differently.
 async fn build_range(job: &Job, range: LogRange) -> Result<Option<BuildOutput>> {
-    let Some(sources) = list_unpatched_sources(&range.snapshot, range.first_entry_index) else {
+    let snapshot = job.retry_step(|| job.term.load_log(&range.snapshot)).await?;
+    let Some(sources) = list_unpatched_sources(&snapshot, range.first_entry_index) else {
         return Ok(None);
     };
     let size = Size::from_sources(&sources);
-    if !job
-        .run_builder
-        .compute_capacity(range.snapshot.get_schema(), &range.snapshot.index, size.row_count)
-        .fits(size)
-    {
+    if !job.run_builder.compute_capacity(snapshot.get_schema(), &snapshot.index, size.row_count).fits(size) {
         return Ok(None);
     }
-    build_flushed_runs(job, range.snapshot, sources, range.is_large).await.map(Some)
+    build_flushed_runs(job, snapshot, sources, range.is_large).await.map(Some)
 }

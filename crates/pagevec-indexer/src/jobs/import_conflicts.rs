@@ -163,7 +163,7 @@ impl ConflictCheck<'_> {
 
     /// Streams the logged writes since the commit, and then the stored write sets, newest first.
     async fn read_later_writes(&self) -> Result<WriteStream<'_>> {
-        let snapshot = self.job.term.confirm_version().await?;
+        let snapshot = self.job.term.load_log(&*self.job.term.confirm_version().await?).await?;
         let commit = find_import_commit(&snapshot.head, self.import_id)?;
         read_later_writes(
             &self.job.resolver.artifacts,

@@ -164,8 +164,10 @@ impl<'a> PreparedImport<'a> {
 
     /// `base` must be no older than that of the previous call.
     async fn resolve_edit(&mut self, base: &Base) -> Result<ResolvedEdit<'a>> {
-        self.apply_later_writes(&base.snapshot).await?;
-        self.check_later_imports(&base.snapshot).await?;
+        let snapshot = self.job.term.load_log(&base.snapshot).await?;
+        self.apply_later_writes(&snapshot).await?;
+        self.check_later_imports(&snapshot).await?;
+        drop(snapshot);
         let (resolver, index, import) = (&self.job.resolver, &base.snapshot.index, self.import);
         let kind = EditKind::Import { import_id: import.import_id };
         let mut resolved = ResolvedEdit::new(kind, import.create_edit(), &import.output.ground_truth);

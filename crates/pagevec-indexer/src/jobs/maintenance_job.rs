@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use pagevec_error::Result;
-use pagevec_serving::LoadedVersion;
+use pagevec_serving::IndexVersion;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -33,7 +33,7 @@ pub trait MaintenanceJob: Send + Sync {
 /// The state of the term from which one kind plans its jobs.
 pub struct JobLauncher<'a> {
     /// The version that the scheduler has just confirmed.
-    pub version: &'a Arc<LoadedVersion>,
+    pub version: &'a Arc<IndexVersion>,
     pub now_ms: u64,
     pub policy: CompactionPolicy,
     /// `None` if the log needs no flush.

@@ -3,14 +3,14 @@
 use std::sync::{Arc, OnceLock};
 
 use pagevec_catalog::ArtifactId;
-use pagevec_serving::LoadedVersion;
+use pagevec_serving::IndexVersion;
 
 use crate::validation::ValidationSet;
 
 /// A published version, and what the leader has recorded up to its index.
 #[derive(Clone)]
 pub struct Base {
-    pub snapshot: Arc<LoadedVersion>,
+    pub snapshot: Arc<IndexVersion>,
     pub pin: Arc<VersionPin>,
     pub validation_set: Arc<ValidationSet>,
     pub cursor: Arc<HistoryCursor>,
@@ -19,7 +19,7 @@ pub struct Base {
 }
 
 /// Garbage collection retains the artifacts of the version until this is dropped.
-pub struct VersionPin(pub Arc<LoadedVersion>);
+pub struct VersionPin(pub Arc<IndexVersion>);
 
 impl VersionPin {
     pub fn list_artifact_ids(&self) -> impl Iterator<Item = ArtifactId> {

@@ -9,7 +9,7 @@ use pagevec_catalog::{ArtifactId, DeleteSet, EditInput, Layout, ManifestEdit, ap
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::RunInfo;
 use pagevec_serving::state::{Manifest, Run};
-use pagevec_serving::{Artifacts, IndexChange, LoadedIndex, LoadedVersion, SegmentLocator};
+use pagevec_serving::{Artifacts, IndexChange, IndexVersion, LoadedIndex, SegmentLocator};
 use pagevec_storage::{StoreError, retry_on_corruption};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -96,7 +96,7 @@ impl<'a> ResolvedEdit<'a> {
     }
 
     /// Returns the manifest that follows `base`, and the number of rows in new runs or with another code width.
-    pub fn derive_manifest(&self, base: &LoadedVersion) -> Result<(Manifest, u64)> {
+    pub fn derive_manifest(&self, base: &IndexVersion) -> Result<(Manifest, u64)> {
         let mut manifest = apply_edit(&base.index.manifest, self.edit.clone())
             .map_err(|error| Error::new(ErrorCode::Internal, format!("invalid manifest edit: {error}")))?;
         check_key_overlays(base, &manifest)?;
@@ -114,7 +114,7 @@ impl<'a> ResolvedEdit<'a> {
 
 /// Fails if an overlay of `manifest` changes the key of a row whose region depends on it. Only a flush that began before
 /// the declaration of the key makes such an overlay, so the next attempt of the job does not.
-fn check_key_overlays(base: &LoadedVersion, manifest: &Manifest) -> Result<()> {
+fn check_key_overlays(base: &IndexVersion, manifest: &Manifest) -> Result<()> {
     let Some(name) = base.get_schema().get_partition_key() else { return Ok(()) };
     let runs = manifest.runs.iter().filter(|run| !Layout::Global.contains_region(&run.region));
     if runs.flat_map(|run| &run.overlay.layers).any(|layer| layer.attributes.contains_key(name)) {
@@ -157,7 +157,7 @@ impl CandidateBuilder {
     /// Returns `base` with the runs of `edit`, in which the positions of rows can be found. It is never published.
     pub async fn prefetch_preview(
         &self,
-        base: &LoadedVersion,
+        base: &IndexVersion,
         edit: &ManifestEdit<RunInfo>,
         timeout: Duration,
     ) -> Result<Arc<LoadedIndex>> {
@@ -167,7 +167,7 @@ impl CandidateBuilder {
     /// Returns `base` with `change`, once the query nodes have loaded it. It is never published.
     pub async fn prefetch_placement(
         &self,
-        base: &LoadedVersion,
+        base: &IndexVersion,
         change: &PlacementChange,
     ) -> Result<Arc<LoadedIndex>> {
         let mut manifest = base.index.manifest.clone();
@@ -178,7 +178,7 @@ impl CandidateBuilder {
     /// The new runs of `manifest` get the shards that they have in `preview`, if there is one.
     pub async fn store_and_prefetch_manifest(
         &self,
-        base: &LoadedVersion,
+        base: &IndexVersion,
         manifest: Manifest,
         preview: Option<Arc<LoadedIndex>>,
         timeout: Duration,
@@ -193,7 +193,7 @@ impl CandidateBuilder {
     /// or as the edits since then if `trial` is stored whole.
     pub async fn encode_rebased_manifest<'a>(
         &'a self,
-        base: &'a LoadedVersion,
+        base: &'a IndexVersion,
         manifest: Manifest,
         trial: &Arc<LoadedIndex>,
     ) -> Result<ManifestSteps<'a>> {
@@ -208,7 +208,7 @@ impl CandidateBuilder {
     /// Completes `manifest` with its shards, its graph and its stored bitmaps, and returns the remaining steps.
     async fn encode_manifest<'a>(
         &'a self,
-        base: &'a LoadedVersion,
+        base: &'a IndexVersion,
         mut manifest: Manifest,
         preview: Option<Arc<LoadedIndex>>,
         delta_bases: &[&LoadedIndex],
@@ -255,7 +255,7 @@ impl CandidateBuilder {
     }
 
     /// Also updates the graph. Returns an index with the top layers of all runs of `manifest`, which the assignment has needed.
-    async fn assign_shards(&self, base: &LoadedVersion, manifest: &mut Manifest) -> Result<Arc<LoadedIndex>> {
+    async fn assign_shards(&self, base: &IndexVersion, manifest: &mut Manifest) -> Result<Arc<LoadedIndex>> {
         let Prefetcher { environment, namespace, .. } = &self.prefetcher;
         environment.count_event_if(true, "shard assignment");
         // The draft is never stored, and no artifact has the epoch 0.

@@ -12,7 +12,7 @@ use pagevec_index::limits::MAX_FILTER_NODE_COUNT;
 use pagevec_index::{Filter, RowId, SelectMatch, SelectMode, SelectQuery};
 use pagevec_serving::later_writes::{WriteSet, read_later_writes, read_write_sets};
 use pagevec_serving::state::{Manifest, find_import_commit};
-use pagevec_serving::{Artifacts, LoadedVersion, RunSelection, SegmentClient, pack_by_bytes};
+use pagevec_serving::{Artifacts, IndexVersion, LoadedVersion, RunSelection, SegmentClient, pack_by_bytes};
 use tokio::sync::SemaphorePermit;
 
 use crate::building::memory_budget::SelectBudget;
@@ -121,7 +121,7 @@ impl DeleteResolver {
 
     /// Returns the rows of `base` that the import `import_id` replaces: those that have one of its ids and were
     /// written before its commit.
-    pub async fn find_replaced_rows(&self, base: &LoadedVersion, import_id: u64) -> Result<RunPositions> {
+    pub async fn find_replaced_rows(&self, base: &IndexVersion, import_id: u64) -> Result<RunPositions> {
         let (runs, commit) =
             (&base.index.run_set.select_all_runs(), find_import_commit(&base.head, import_id)?);
         if runs.count_runs() == 0 {

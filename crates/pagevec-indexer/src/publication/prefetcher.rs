@@ -9,7 +9,7 @@ use pagevec_catalog::{ArtifactId, ManifestDelta};
 use pagevec_cluster::{BROADCAST_CONCURRENCY, Cluster, Member, MemberState, Role};
 use pagevec_error::Result;
 use pagevec_serving::state::Manifest;
-use pagevec_serving::{Derivation, LoadedIndex, LoadedVersion, Namespace, Prepare, VersionCache};
+use pagevec_serving::{Derivation, IndexVersion, LoadedIndex, Namespace, Prepare, VersionCache};
 use pagevec_storage::Environment;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -32,7 +32,7 @@ impl Prefetcher {
     /// Returns `manifest` with its top layers, most of which `base` and `known` have.
     pub async fn load_manifest(
         &self,
-        base: &LoadedVersion,
+        base: &IndexVersion,
         manifest_id: ArtifactId,
         manifest: Manifest,
         known: Option<Arc<LoadedIndex>>,
@@ -45,7 +45,7 @@ impl Prefetcher {
     /// Describes `manifest`, which follows `base`, to the query nodes.
     pub fn create_request(
         &self,
-        base: &LoadedVersion,
+        base: &IndexVersion,
         manifest_id: ArtifactId,
         manifest: &Manifest,
     ) -> Prepare {

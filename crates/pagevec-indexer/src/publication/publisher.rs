@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pagevec_catalog::ArtifactId;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_serving::{Control, IndexChange, LoadedVersion};
+use pagevec_serving::{Control, IndexChange, IndexVersion};
 use tokio::sync::{Mutex, MutexGuard, Semaphore, watch};
 use tokio::time::Instant;
 use tracing::Instrument;
@@ -105,8 +105,8 @@ impl Publisher {
 
     /// Returns a version with the last published index.
     pub async fn pin_base(&self, ticket: JobTicket) -> Result<Base> {
-        if let Some(base) =
-            self.term.get_loaded_version().and_then(|snapshot| self.create_base(ticket, snapshot).ok())
+        if let Some(loaded) = self.term.get_loaded_version()
+            && let Ok(base) = self.create_base(ticket, loaded.to_index_version().into())
         {
             return Ok(base);
         }
@@ -216,7 +216,7 @@ impl Publisher {
     }
 
     /// Fails unless `snapshot` has the index that was recorded last.
-    fn create_base(&self, ticket: JobTicket, snapshot: Arc<LoadedVersion>) -> Result<Base> {
+    fn create_base(&self, ticket: JobTicket, snapshot: Arc<IndexVersion>) -> Result<Base> {
         let published = self.published.lock();
         if snapshot.index.manifest_id != published.manifest_id {
             let message = format!(

@@ -11,7 +11,7 @@ use pagevec_catalog::{
 use pagevec_error::Result;
 use pagevec_index::{DEFAULT_EFFORT, RowId, SelectMatch};
 use pagevec_serving::state::Manifest;
-use pagevec_serving::{IndexChange, LoadedIndex, LoadedVersion};
+use pagevec_serving::{IndexChange, IndexVersion, LoadedIndex};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashSet;
@@ -59,7 +59,7 @@ struct CheckOutcome {
     partial_check_count: u32,
 }
 
-fn get_settings(snapshot: &LoadedVersion) -> SearchSettings {
+fn get_settings(snapshot: &IndexVersion) -> SearchSettings {
     SearchSettings { effort: snapshot.get_effort(), boost: snapshot.get_boost() }
 }
 
@@ -180,7 +180,7 @@ impl<'a> Trial<'a> {
     /// See [`RecallCheck::confirm_recall`]. Returns `None` also if deletes have removed most queries of `set`.
     async fn confirm_recall(
         &self,
-        base: &LoadedVersion,
+        base: &IndexVersion,
         index: &Arc<LoadedIndex>,
         set: &ValidationSet,
     ) -> Result<Option<(f64, usize)>> {
@@ -254,7 +254,7 @@ impl SetChange<'_> {
 /// Returns the scope that is due for `index`, which has `set` and follows `base`.
 fn choose_scope(
     builder: &CandidateBuilder,
-    base: &LoadedVersion,
+    base: &IndexVersion,
     index: &LoadedIndex,
     set: &ValidationSet,
 ) -> CheckScope {
@@ -276,7 +276,7 @@ fn choose_scope(
 
 async fn check_recall(
     builder: &CandidateBuilder,
-    base: &LoadedVersion,
+    base: &IndexVersion,
     index: &Arc<LoadedIndex>,
     set: &mut ValidationSet,
     kind: EditKind,
@@ -330,7 +330,7 @@ impl CheckOutcome {
     fn create_candidate(
         &self,
         builder: &CandidateBuilder,
-        base: &LoadedVersion,
+        base: &IndexVersion,
         resolved: ResolvedEdit<'_>,
         index: Arc<LoadedIndex>,
         (set_id, set): (ArtifactId, ValidationSet),

@@ -5,6 +5,7 @@ pub mod flush_budget;
 pub mod flush_policy;
 pub mod indexer_monitor;
 pub mod key_conversion;
+pub mod log_budget;
 pub mod planner;
 pub mod retry;
 pub mod run_locks;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::Schema;
 use pagevec_serving::Control;
 use pagevec_serving::state::{Head, Manifest};
 use pagevec_storage::{Environment, Priority};
@@ -160,8 +161,10 @@ impl Scheduler {
         self.policy.purged_version = self.purge_verifier.select_purged_version(&head).filter(is_flushed);
         let backoff_end =
             [self.urgent_backoff.end, self.background_backoff.end].into_iter().filter(|&end| now < end).min();
-        if let Some(version) = &snapshot
-            && !version.has_log_text_indexes(&version.get_schema().list_backfilled_indexes())
+        // A log that is not loaded may lack them.
+        if let Some(indexes) = head.schema.as_ref().map(Schema::list_backfilled_indexes)
+            && !indexes.is_empty()
+            && !self.term.get_loaded_version().is_some_and(|version| version.has_log_text_indexes(&indexes))
         {
             self.flush_state.requested_version.fetch_max(head.version, Ordering::SeqCst);
         }

@@ -15,7 +15,7 @@ use pagevec_index::{
     SelectMode, SelectQuery, SelectReply, Strategy, Value, compute_tie_tolerance, hash_partition_key,
 };
 use pagevec_serving::state::{find_import, list_committed_imports};
-use pagevec_serving::{Artifacts, Backend, GroupLimit, LoadedIndex, LoadedVersion, ReadSet};
+use pagevec_serving::{Artifacts, Backend, GroupLimit, IndexVersion, LoadedIndex, LoadedVersion, ReadSet};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use tokio::sync::{OnceCell, Semaphore};
@@ -88,7 +88,7 @@ pub struct CandidateSearcher<'a> {
     limits: &'a SearchLimits,
     artifacts: &'a Artifacts,
     index: &'a Arc<LoadedIndex>,
-    base: &'a LoadedVersion,
+    base: &'a IndexVersion,
     /// The union of [`list_schemas`].
     schema: Schema,
     published_effort: u8,
@@ -114,7 +114,7 @@ impl<'a> CandidateSearcher<'a> {
         limits: &'a SearchLimits,
         artifacts: &'a Artifacts,
         index: &'a Arc<LoadedIndex>,
-        base: &'a LoadedVersion,
+        base: &'a IndexVersion,
         set: &ValidationSet,
     ) -> Self {
         Self {
@@ -220,7 +220,7 @@ impl<'a> CandidateSearcher<'a> {
 
     /// Returns what clients would read if the index were published with `settings` and an empty log.
     fn create_version(&self, SearchSettings { effort, boost }: SearchSettings) -> Arc<LoadedVersion> {
-        let mut version = self.base.truncate_log(0);
+        let mut version = self.base.clear_log();
         version.index = self.index.clone();
         let head = Arc::make_mut(&mut version.head);
         head.schema = Some(self.schema.clone());
@@ -466,7 +466,7 @@ fn list_filter_attributes<'a>(view: &'a IndexView, schema: &Schema) -> Vec<&'a s
 }
 
 /// Returns the schema of `base`, and those of its committed imports, which only their publications adopt.
-fn list_schemas(base: &LoadedVersion) -> impl Iterator<Item = &Schema> {
+fn list_schemas(base: &IndexVersion) -> impl Iterator<Item = &Schema> {
     let imports =
         list_committed_imports(&base.head).filter_map(|(job_id, _)| find_import(&base.head, job_id).ok());
     std::iter::once(base.get_schema()).chain(imports.filter_map(|import| import.schema.as_ref()))

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
+use pagevec_error::ErrorCode;
 use pagevec_index::{Attributes, Filter, RowId, SearchRequest, Value, WriteRequest};
 use pagevec_node::{
     GroupCountRequest, GroupKey, LookupRequest, NodeConfig, ReadQuota, ReadRequest, ReadResult, Role, Scope,
@@ -10,7 +12,7 @@ use pagevec_node::{
 use serde_json::json;
 use tokio::time::sleep;
 
-use crate::full_logs::Deployment;
+use crate::full_logs::{Deployment, MEMORY_BYTES};
 use crate::workload::generate_rows;
 
 const DIMENSION: usize = 8;
@@ -117,4 +119,40 @@ async fn check_queries_on_long_strings(is_indexed: bool) {
         assert_eq!(node.get_memory_pool().get_used_bytes(), 0);
         node.stop();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn indexer_holds_no_log_that_waits_for_its_flush_beyond_its_budget() {
+    const NAMESPACE_COUNT: usize = 24;
+    const WRITE_COUNT: u64 = 12;
+    // Eight of these writes fill a log.
+    const DELETE_COUNT: u64 = 4000;
+    let deployment = Deployment::new();
+    let node = deployment.start_node(1, Role::Query, 1 << 30).await;
+    let indexer = deployment.start_node(2, Role::Indexer, MEMORY_BYTES).await;
+    let scopes =
+        Vec::from_iter((0..NAMESPACE_COUNT).map(|index| Scope::anonymous(&format!("matter-{index}"))));
+    let write_namespace = async |scope: &Scope| {
+        // Each later write deletes one of these rows.
+        let upserts = generate_rows(0..WRITE_COUNT + 1, DIMENSION);
+        node.write(scope, WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();
+        // Every namespace has a term before its log is large.
+        sleep(Duration::from_secs(15)).await;
+        for index in 0..WRITE_COUNT {
+            let deletes = (0..DELETE_COUNT).map(|offset| (100 * offset + index).into()).collect();
+            let request = WriteRequest { deletes, ..WriteRequest::default() };
+            while let Err(error) = node.write(scope, request.clone()).await {
+                assert_eq!(error.code, ErrorCode::WriteBacklog);
+                sleep(Duration::from_secs(1)).await;
+            }
+        }
+        while !node.describe_namespace(scope).await.unwrap().is_settled {
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(node.count(scope, None).await.unwrap().count, 1);
+    };
+    let writes = join_all(scopes.iter().map(write_namespace));
+    let (_, peak_bytes) = measure_peak_bytes(writes, || indexer.get_index_memory_bytes() as usize).await;
+    // A third for the budget, and as much for each of the two permits of large logs.
+    assert!(peak_bytes as u64 <= MEMORY_BYTES * 5 / 4, "the indexer has held {peak_bytes} bytes");
 }

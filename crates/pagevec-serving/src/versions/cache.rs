@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::candidates::Candidates;
 use super::detached_load::join_detached_load;
-use super::loaded::{LoadedIndex, LoadedVersion};
+use super::loaded::{IndexVersion, LoadedIndex, LoadedVersion};
 use super::recent_check::{CheckStart, record_version_check};
 use super::recent_logs::LogFetcher;
 use super::tops::load_tops;
@@ -223,6 +223,35 @@ impl VersionCache {
         let version = self.wait_for_version(namespace, head.version).await?;
         record_version_check(namespace, start);
         Ok(version)
+    }
+
+    /// Like [`Self::confirm_version`], but loads the log only if `admit_log` accepts the confirmed head.
+    pub async fn confirm_index_version(
+        &self,
+        namespace: &Arc<Namespace>,
+        admit_log: impl FnOnce(&Head) -> bool,
+    ) -> Result<IndexVersion> {
+        let start = CheckStart::new(self.store.get_environment());
+        let head = self.head_reader.confirm_head(namespace).await?;
+        let is_admitted = admit_log(&head);
+        let Some(schema) = head.schema.as_ref().filter(|_| !is_admitted) else {
+            let version = self.wait_for_version(namespace, head.version).await?;
+            record_version_check(namespace, start);
+            return Ok(version.to_index_version());
+        };
+        self.release_unqueried_log(namespace);
+        let manifest_id = head.get_manifest_id();
+        let loaded = self.list_loaded_indexes(namespace, schema, None);
+        if let Some(index) = loaded.into_iter().find(|index| index.manifest_id == manifest_id) {
+            return Ok(IndexVersion::new(head, index));
+        }
+        let result = self.load_index(namespace, schema, manifest_id, None).await;
+        let index = self.check_for_lost_object(namespace, &head, result).await?;
+        // Only its manifest id tells an index from that of a deleted predecessor.
+        if manifest_id.is_some() {
+            self.set_candidate(namespace, index.clone());
+        }
+        Ok(IndexVersion::new(head, index))
     }
 
     /// Returns a snapshot of at least `min_version`, which the node has seen. Each load is a task of its own, so that it

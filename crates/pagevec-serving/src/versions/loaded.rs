@@ -43,17 +43,55 @@ pub(super) struct ReservedLog {
 }
 
 /// Everything that a query needs to read one version of an existing namespace.
-pub struct LoadedVersion {
+pub struct LoadedVersion<L = LogView> {
     pub head: Arc<Head>,
     pub index: Arc<LoadedIndex>,
-    pub log: LogView,
+    pub log: L,
     /// One per entry of `head.log`, unless the memory pool accounts for the log.
     pub(super) log_indexes: Vec<Arc<ReservedLog>>,
 }
 
-impl LoadedVersion {
+/// A version without the content of its log, which can take a third of a node's memory. `head.log` is complete.
+pub type IndexVersion = LoadedVersion<()>;
+
+impl IndexVersion {
+    pub(super) fn new(head: Arc<Head>, index: Arc<LoadedIndex>) -> Self {
+        Self { head, index, log: (), log_indexes: Vec::new() }
+    }
+
+    /// Returns the state without any log entry. It is no published version.
+    pub fn clear_log(&self) -> LoadedVersion {
+        let mut head = Head::clone(&self.head);
+        head.log.clear();
+        LoadedVersion {
+            head: head.into(),
+            index: self.index.clone(),
+            log: LogView::default(),
+            log_indexes: Vec::new(),
+        }
+    }
+}
+
+impl<L> LoadedVersion<L> {
     pub fn get_schema(&self) -> &Schema {
         self.head.schema.as_ref().expect("a snapshot is loaded only for a head with a schema")
+    }
+
+    pub fn get_effort(&self) -> u8 {
+        self.head.index.map_or(DEFAULT_EFFORT, |index| index.effort)
+    }
+
+    pub fn get_boost(&self) -> EffortBoost {
+        self.head.index.map_or_else(EffortBoost::default, |index| EffortBoost {
+            alignment_threshold: index.alignment_threshold,
+            max_extra_effort: index.max_extra_effort,
+        })
+    }
+}
+
+impl LoadedVersion {
+    pub fn to_index_version(&self) -> IndexVersion {
+        IndexVersion::new(self.head.clone(), self.index.clone())
     }
 
     /// Returns the state after the first `entry_count` log entries, for their flush. It is no published version.
@@ -106,17 +144,6 @@ impl LoadedVersion {
             }
         }
         Ok(())
-    }
-
-    pub fn get_effort(&self) -> u8 {
-        self.head.index.map_or(DEFAULT_EFFORT, |index| index.effort)
-    }
-
-    pub fn get_boost(&self) -> EffortBoost {
-        self.head.index.map_or_else(EffortBoost::default, |index| EffortBoost {
-            alignment_threshold: index.alignment_threshold,
-            max_extra_effort: index.max_extra_effort,
-        })
     }
 
     /// An unindexed overwrite or delete still counts the row that it masks.

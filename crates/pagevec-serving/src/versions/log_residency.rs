@@ -64,6 +64,14 @@ impl VersionCache {
         })
     }
 
+    /// Releases the log of `namespace`, unless it is small or this node answers queries.
+    pub fn release_unqueried_log(&self, namespace: &Namespace) {
+        if !self.cluster.get_local_member().role.includes(Role::Query) {
+            let capacity_bytes = self.page_loader.cache.get_usage().capacity_bytes;
+            self.release_log(namespace, capacity_bytes / MIN_RELEASED_LOG_DIVISOR);
+        }
+    }
+
     /// Releases the idle logs of a full node, so that it can load the second replicas that they have evicted.
     pub(super) fn release_idle_logs(&self) {
         let usage = self.page_loader.cache.get_usage();
@@ -83,7 +91,7 @@ impl VersionCache {
         let free_bytes = (usage.capacity_bytes.saturating_sub(primary_bytes + secondary_bytes))
             .max(compute_log_share(usage.capacity_bytes));
         let mut excess_bytes = (usage.reserved_bytes + byte_count).saturating_sub(free_bytes);
-        // An indexer admits its logs by their flushes.
+        // An indexer admits its logs by their flushes, and by its `LogBudget`.
         if excess_bytes == 0 || !self.cluster.get_local_member().role.includes(Role::Query) {
             return true;
         }

@@ -19,6 +19,6 @@ mod tops;
 pub use self::announced::AnnouncedVersion;
 pub use self::cache::{Derivation, Prepare, Refresh, VersionCache};
 pub(crate) use self::load_limits::LoadLimits;
-pub use self::loaded::{LoadedIndex, LoadedVersion};
+pub use self::loaded::{IndexVersion, LoadedIndex, LoadedVersion};
 pub use self::pinned::PinnedVersion;
 pub use self::recent_logs::{LogFetcher, SectionBytes, make_upload_nonce};
