@@ -127,8 +127,6 @@ def test_indexer_does_not_hold_the_logs_that_wait_for_their_flush(cluster):
         )
 
 
-# Not strict, because a node releases the logs that have had no query for 10 s.
-@pytest.mark.xfail(raises=LogsEvictedFirstReplicas, strict=False)
 def test_logs_of_other_namespaces_do_not_evict_first_replicas(cluster):
     namespaces, vectors = [f"matter-{index}" for index in range(14)], generate_vectors(5000, 64)
     node = cluster.start_node("query", memory_mib=MEMORY_MIB)

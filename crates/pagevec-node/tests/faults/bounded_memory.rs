@@ -156,3 +156,33 @@ async fn indexer_holds_no_log_that_waits_for_its_flush_beyond_its_budget() {
     // A third for the budget, and as much for each of the two permits of large logs.
     assert!(peak_bytes as u64 <= MEMORY_BYTES * 5 / 4, "the indexer has held {peak_bytes} bytes");
 }
+
+#[tokio::test(start_paused = true)]
+async fn queried_logs_beyond_half_of_the_memory_close_no_other_namespace() {
+    let deployment = Deployment::new();
+    let node = deployment.start_node(1, Role::Query, MEMORY_BYTES).await;
+    deployment.build_index(&node, 1000, DIMENSION).await;
+    let count_assigned_segments = || node.get_health().assigned_segment_count;
+    node.count(&Scope::anonymous("indexed"), None).await.unwrap();
+    let (segment_count, mut scopes) = (count_assigned_segments(), Vec::new());
+    assert!(segment_count > 0);
+    while node.get_index_memory_bytes() < MEMORY_BYTES * 5 / 8 {
+        let scope = Scope::anonymous(&format!("matter-{}", scopes.len()));
+        let (upserts, deletes) = (generate_rows(0..1, DIMENSION), (1..8000).map(RowId::Integer).collect());
+        node.write(&scope, WriteRequest { upserts, deletes, ..WriteRequest::default() }).await.unwrap();
+        node.count(&scope, None).await.unwrap();
+        scopes.push(scope);
+        assert!(scopes.len() < 20, "the logs are not retained");
+    }
+    for _ in 0..40 {
+        for count in join_all(scopes.iter().map(|scope| node.count(scope, None))).await {
+            assert_eq!(count.unwrap().count, 1);
+        }
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(count_assigned_segments(), segment_count);
+    }
+    sleep(Duration::from_secs(40)).await;
+    assert!(node.get_index_memory_bytes() <= MEMORY_BYTES * 9 / 16, "the idle logs are not released");
+    assert_eq!(count_assigned_segments(), segment_count);
+    assert_eq!(node.get_health().missing_segment_count, 0);
+}

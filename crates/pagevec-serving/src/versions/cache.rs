@@ -173,17 +173,16 @@ impl VersionCache {
         Ok(index)
     }
 
-    fn is_over_budget(&self) -> bool {
-        let usage = self.page_loader.cache.get_usage();
-        usage.reserved_bytes > usage.capacity_bytes / 2
-    }
-
-    /// Keeps top layers and logs, which cannot be evicted page by page, within half of the memory.
+    /// Keeps top layers and idle logs, which cannot be evicted page by page, within half of the memory. Closing a
+    /// namespace drops its replicas, so a query node releases logs instead, and closes none for their sake.
     pub async fn close_idle_namespaces(self: Arc<Self>) {
         loop {
             tokio::time::sleep(CLOSE_IDLE_INTERVAL).await;
             self.release_idle_logs();
-            let is_over_budget = || self.is_over_budget();
+            let cache = &self.page_loader.cache;
+            let max_bytes = cache.get_usage().capacity_bytes / 2;
+            let queried_log_bytes = self.release_idle_logs_beyond(max_bytes);
+            let is_over_budget = || cache.get_usage().reserved_bytes > max_bytes + queried_log_bytes;
             self.namespaces
                 .close_idle(is_over_budget, |name| _ = self.changes.send(RunSetChange::Removed(name.into())));
         }

@@ -15,7 +15,7 @@ use crate::segments::MAX_MEMORY_FILL_RATIO;
 
 /// A log that was used within this time is released only for a first replica: each of its queries would reload it.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(10);
-/// A log below this fraction of the memory is released only with its namespace.
+/// A log below this fraction of the memory is released only for a first replica, or beyond the limit of all reservations.
 const MIN_RELEASED_LOG_DIVISOR: u64 = 256;
 const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// If the large loads in progress complete no section for this time, the next one starts.
@@ -81,6 +81,25 @@ impl VersionCache {
         }
     }
 
+    /// Releases the idle logs of a query node, least recently used first, while its reservations exceed `max_bytes`. If they
+    /// still do, returns the bytes of the remaining logs, which [`Self::admit_log_load`] bounds.
+    pub(super) fn release_idle_logs_beyond(&self, max_bytes: u64) -> u64 {
+        let has_excess = || self.page_loader.cache.get_usage().reserved_bytes > max_bytes;
+        if !has_excess() || !self.cluster.get_local_member().role.includes(Role::Query) {
+            return 0;
+        }
+        let (namespaces, mut remaining_bytes) = (self.namespaces.list_by_last_use(), 0);
+        for (index, (namespace, last_use)) in namespaces.iter().enumerate() {
+            // The most recently used namespace keeps its log even if that alone exceeds `max_bytes`.
+            if last_use.elapsed() >= MIN_IDLE_TIME && index + 1 < namespaces.len() && has_excess() {
+                self.release_log(namespace, 0);
+            }
+            remaining_bytes +=
+                self.get_loaded_version(namespace).map_or(0, |loaded| loaded.get_log_memory_bytes());
+        }
+        remaining_bytes
+    }
+
     /// Releases logs, least recently used first, until `byte_count` further bytes evict no replica. Without a
     /// `loading_namespace`, only idle logs are released. Returns whether the first replicas have room.
     fn release_logs(&self, byte_count: u64, loading_namespace: Option<&Namespace>) -> bool {
@@ -105,9 +124,9 @@ impl VersionCache {
             if excess_bytes == 0 || last_use.elapsed() < MIN_IDLE_TIME && !protects_primaries {
                 break;
             }
-            let released_bytes =
-                self.release_log(&namespace, usage.capacity_bytes / MIN_RELEASED_LOG_DIVISOR);
-            excess_bytes = excess_bytes.saturating_sub(released_bytes);
+            let min_bytes =
+                if protects_primaries { 0 } else { usage.capacity_bytes / MIN_RELEASED_LOG_DIVISOR };
+            excess_bytes = excess_bytes.saturating_sub(self.release_log(&namespace, min_bytes));
         }
         excess_bytes <= secondary_bytes
     }
