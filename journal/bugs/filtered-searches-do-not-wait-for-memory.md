@@ -1,4 +1,4 @@
-# Searches with a large filter get 429 without a wait (open)
+# Searches with a large filter get 429 without a wait
 
 **Found by** a model tester of the core.
 
@@ -10,4 +10,10 @@
 [delayed other clients' searches](waiting-filters-fill-express-region.md), so it was undone. A wait in the general region was not attempted:
 a later request can queue for that whole region, and would then block every queue until a timeout.
 
-**Tests.** `searches_with_a_reserved_body_wait_for_the_memory_of_their_results` and `searches_with_a_filter_of_megabytes_wait_for_the_memory_of_their_results` are expected to fail.
+**Fix.** A query that lacks memory suspends the reservation of its body, and then waits for the body and the result in one reservation. So does a body that must grow before it is parsed.
+What a waiter retains counts in a third region, in which it blocks no request.
+
+**Cost.** That region lies beyond the pool, and has a quarter of its size, up to 256 MiB. A request that finds it full still gets 429 at once.
+
+**Tests.** `searches_with_a_reserved_body_wait_for_the_memory_of_their_results`, `searches_with_a_filter_of_megabytes_wait_for_the_memory_of_their_results` and
+`suspended_bodies_wait_for_other_requests_without_blocking_any`.

@@ -6,6 +6,6 @@
 
 **Cause.** The waiters kept their filters in the express region, so smaller reservations queued behind the large ones.
 
-**Fix.** That wait is undone. **Cost.** Its own bug is open again.
+**Fix.** That wait was undone. Its successor moves the waiters out of the express region.
 
-**Test.** None of its own. The expected failures of that bug detect a return of the wait.
+**Test.** `suspended_bodies_wait_for_other_requests_without_blocking_any`.

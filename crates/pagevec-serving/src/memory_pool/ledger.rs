@@ -72,6 +72,9 @@ pub(super) enum PoolSection {
     Express,
     /// Serves each class in the order of arrival, and the classes in turn.
     General,
+    /// What requests retain while they wait for a larger reservation. It has the size of the express region, and lies
+    /// beyond the capacity, so that the waiters block neither each other nor any other request.
+    Suspended,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -119,17 +122,19 @@ impl Capacity {
 pub(super) struct Ledger {
     express_bytes: [usize; CLASS_COUNT],
     general_bytes: [usize; CLASS_COUNT],
+    suspended_bytes: usize,
 }
 
 impl Ledger {
     pub fn get_used_bytes(&self) -> usize {
-        self.express_bytes.iter().chain(&self.general_bytes).sum()
+        self.express_bytes.iter().chain(&self.general_bytes).sum::<usize>() + self.suspended_bytes
     }
 
     fn get_counter(&mut self, grant: Grant) -> &mut usize {
         match grant.region {
             PoolSection::Express => &mut self.express_bytes[grant.class as usize],
             PoolSection::General => &mut self.general_bytes[grant.class as usize],
+            PoolSection::Suspended => &mut self.suspended_bytes,
         }
     }
 
@@ -146,6 +151,10 @@ impl Ledger {
             <= capacity.express_bytes
             && (class != MemoryClass::Load
                 || self.express_bytes[class as usize] + byte_count <= capacity.load_bytes)
+    }
+
+    pub fn fits_suspended_region(&self, capacity: Capacity, byte_count: usize) -> bool {
+        self.suspended_bytes + byte_count <= capacity.express_bytes
     }
 
     pub fn fits_class_limit(&self, capacity: Capacity, class: MemoryClass, byte_count: usize) -> bool {

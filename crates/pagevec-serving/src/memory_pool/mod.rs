@@ -347,6 +347,36 @@ impl MemoryReservation {
         Ok(())
     }
 
+    /// Returns the share to the pool, so that its holder may wait for a replacement. The `retained_bytes` that it cannot
+    /// free count toward a separate limit instead. Returns false, and changes nothing, if they exceed that.
+    pub fn try_suspend(&mut self, retained_bytes: usize) -> bool {
+        let Self { pool, grant, .. } = self;
+        pool.update_state(|state, capacity| {
+            let fits = state.ledger.fits_suspended_region(capacity, retained_bytes);
+            if fits {
+                state.ledger.remove_grant(*grant);
+                *grant = Grant { region: PoolSection::Suspended, byte_count: retained_bytes, ..*grant };
+                state.ledger.add_grant(*grant);
+            }
+            fits
+        })
+    }
+
+    /// Like [`Self::wait_for_growth`], but it can also wait for other requests if [`Self::try_suspend`] accepts
+    /// `retained_bytes`. After an error, the holder must free those.
+    pub async fn suspend_for_growth(&mut self, retained_bytes: usize, byte_count: usize) -> Result<()> {
+        match self.grow_to(byte_count) {
+            Err(error) if error.code == ErrorCode::Overloaded => {}
+            result => return result,
+        }
+        if !self.try_suspend(retained_bytes) {
+            return self.wait_for_growth(byte_count).await;
+        }
+        let mut replacement = self.pool.reserve_bytes(self.grant.class, byte_count).await?;
+        std::mem::swap(&mut self.grant, &mut replacement.grant);
+        Ok(())
+    }
+
     /// Like [`Self::grow_to`], but instead of failing, releases the share and waits like [`MemoryPool::reserve_bytes`].
     /// It never exceeds the capacity, since a long-lived holder would keep that right from all other requests.
     pub async fn grow_or_wait(mut self, byte_count: usize) -> Result<Self> {

@@ -196,3 +196,19 @@ async fn growing_bodies_do_not_deadlock_at_the_class_limit() {
     drop((overcommitted, refused));
     assert_eq!(growth.now_or_never(), Some(Ok(())));
 }
+
+#[tokio::test(start_paused = true)]
+async fn suspended_bodies_wait_for_other_requests_without_blocking_any() {
+    let pool = create_pool(0);
+    let [mut overcommitted, mut first, mut second, mut refused] =
+        [2, 8, 8, 30].map(|mib| try_reserve(&pool, MemoryClass::Body, mib * MIB).unwrap());
+    assert_eq!(overcommitted.grow_to(10 * MIB), Ok(()));
+    let mut growths =
+        [&mut first, &mut second].map(|body| body.suspend_for_growth(8 * MIB, 20 * MIB).boxed());
+    assert!(growths.iter_mut().all(|growth| growth.now_or_never().is_none()));
+    assert_eq!(refused.suspend_for_growth(MIB, 40 * MIB).now_or_never(), Some(Err(create_overload_error())));
+    assert!(try_reserve(&pool, MemoryClass::Result, 2 * MIB).is_some());
+    drop((overcommitted, refused));
+    assert_eq!(join_all(growths).now_or_never(), Some(vec![Ok(()), Ok(())]));
+    assert_eq!(pool.get_used_bytes(), 40 * MIB);
+}

@@ -242,7 +242,7 @@ impl RequestBody {
             let estimate_bytes =
                 move || Ok((bytes.len() + estimate_parsed_bytes(&bytes), bytes, reservation));
             let (byte_count, bytes, mut reservation) = pool.run_function(estimate_bytes).await?;
-            reservation.wait_for_growth(byte_count).await?;
+            reservation.suspend_for_growth(bytes.len(), byte_count).await?;
             pool.run_function(move || Ok((parser(&bytes)?, reservation))).await?
         };
         if let Some(authorization) = authorization {

@@ -4,6 +4,8 @@ use pagevec_node::{BatchOutcome, MemoryClass, MemoryReservation, QueryPermit, Re
 
 use super::{Api, ApiError};
 
+/// A filter exists as parsed, as conformed to the schema, and in the calls to the owners. A waiting query has one copy.
+pub const FILTER_COPY_COUNT: usize = 3;
 /// A query of up to this many rows starts without a reservation.
 const EXEMPT_ROW_COUNT: usize = 100;
 /// Covers the records that a search reads per returned row, up to `BASE_DIMENSION`. Beyond it, the estimate
@@ -47,21 +49,20 @@ impl QueryResources {
     }
 
     /// Releases the permit while it waits, so that large queries cannot exhaust the permits. A query with a large
-    /// filter holds memory already, and so must not wait.
+    /// filter holds memory already, so it waits only with that reservation suspended, and then for both.
     async fn reserve_bytes(mut self, api: &Api, scope: &Scope, byte_count: usize) -> Result<Self, ApiError> {
-        let pool = api.node.get_memory_pool();
-        if let body_bytes @ 1.. = self.body_reservation.get_byte_count() {
-            self.reservation
-                .grow_to(byte_count.min(pool.get_max_reservation_bytes().saturating_sub(body_bytes)))?;
-            return Ok(self);
+        let (pool, body_bytes) = (api.node.get_memory_pool(), self.body_reservation.get_byte_count());
+        if body_bytes > 0 {
+            let max_bytes = pool.get_max_reservation_bytes().saturating_sub(body_bytes);
+            let Err(error) = self.reservation.grow_to(byte_count.min(max_bytes)) else { return Ok(self) };
+            if !self.body_reservation.try_suspend(body_bytes / FILTER_COPY_COUNT) {
+                return Err(error.into());
+            }
         }
         drop(self.permit);
-        let reservation = pool.reserve_bytes(MemoryClass::Result, byte_count).await?;
-        Ok(Self {
-            permit: api.node.admit_query(scope)?,
-            reservation,
-            body_reservation: self.body_reservation,
-        })
+        let mut reservation = pool.reserve_bytes(MemoryClass::Result, body_bytes + byte_count).await?;
+        let body_reservation = reservation.split_off(body_bytes);
+        Ok(Self { permit: api.node.admit_query(scope)?, reservation, body_reservation })
     }
 
     /// Answers `batch` with a quota that grows the reservation, and returns that quota with the result.
@@ -80,8 +81,11 @@ impl QueryResources {
                 Ok(output) => return Ok((output, quota)),
                 Err(error) => error,
             };
-            let can_wait = self.body_reservation.get_byte_count() == 0;
-            let refused_bytes = quota.get_refused_bytes().filter(|_| can_wait).ok_or(error)?;
+            // No wait provides more than the largest reservation leaves beside the body.
+            let body_bytes = self.body_reservation.get_byte_count();
+            let max_bytes = api.node.get_memory_pool().get_max_reservation_bytes().saturating_sub(body_bytes);
+            let can_fit = |&byte_count: &usize| body_bytes == 0 || byte_count <= max_bytes;
+            let refused_bytes = quota.get_refused_bytes().filter(can_fit).ok_or(error)?;
             drop(quota.take_reservation(usize::MAX));
             self = self.reserve_bytes(api, scope, 2 * refused_bytes).await?;
         }

@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use crate::http::principal::Principal;
 use crate::http::response::ResponseEncoder;
-use crate::http::result_memory::QueryResources;
+use crate::http::result_memory::{FILTER_COPY_COUNT, QueryResources};
 use crate::http::row_filter::RowFilter;
 use crate::http::{ApiError, ApiState, AuditDetails, AuditSubject, Authenticated, Authorized};
 use crate::wire::{
@@ -23,8 +23,6 @@ use crate::wire::{
     parse_recall,
 };
 
-/// A filter exists as parsed, as conformed to the schema, and in the calls to the owners.
-const FILTER_COPY_COUNT: usize = 3;
 /// Sorting the ids of larger filters would occupy an I/O thread for milliseconds.
 const MAX_INLINE_FILTER_BYTES: usize = 512 << 10;
 
@@ -141,9 +139,8 @@ async fn answer_query(
     let cursor_bytes: usize = query.cursors.iter().flatten().map(Cursor::get_memory_bytes).sum();
     // The executor copies each filter, to add that of the key.
     let restricted_bytes = if scope.get_row_filter().is_some() { filter_bytes } else { 0 };
-    body_reservation
-        .wait_for_growth(FILTER_COPY_COUNT * (filter_bytes + cursor_bytes) + restricted_bytes + extra_bytes)
-        .await?;
+    let body_bytes = FILTER_COPY_COUNT * (filter_bytes + cursor_bytes) + restricted_bytes + extra_bytes;
+    body_reservation.suspend_for_growth(body_bytes / FILTER_COPY_COUNT, body_bytes).await?;
     let resources = QueryResources::new(permit, body_reservation)
         .reserve_rows(state, scope, row_count, dimension)
         .await?;

@@ -200,13 +200,11 @@ async fn check_burst_of_filtered_searches(id_count: u64) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "fill this node's memory pool")]
 async fn searches_with_a_reserved_body_wait_for_the_memory_of_their_results() {
     check_burst_of_filtered_searches(8000).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "fill this node's memory pool")]
 async fn searches_with_a_filter_of_megabytes_wait_for_the_memory_of_their_results() {
     check_burst_of_filtered_searches(100_000).await;
 }
