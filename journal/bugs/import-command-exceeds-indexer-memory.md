@@ -11,6 +11,6 @@ A smaller pool was rejected: it would lower the largest part and export that the
 
 **Cost.** An indexer with less than 1 GiB gets fewer than 8 parts at once. The time of the upload was not measured.
 
-**Limits.** For concurrent commands, other clients, and `--no-discovery` with an indexer's URL, the pool remains the only bound.
+**Limits.** For concurrent commands, other clients, and `--no-discovery` with an indexer's URL, [the indexer has its own limit](concurrent-imports-exceed-indexer-memory.md).
 
 **Test.** `the_concurrent_parts_of_an_import_command_fit_the_memory_of_the_indexer`.

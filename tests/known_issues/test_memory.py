@@ -65,7 +65,6 @@ def test_committer_receives_forwarded_writes_within_its_memory(cluster):
     assert peak_mib <= memory_mib + HEADROOM_MIB
 
 
-@pytest.mark.xfail(raises=PartsExceededMemory, strict=True)
 def test_concurrent_import_commands_fit_the_memory_of_the_indexer(cluster, tmp_path):
     memory_mib, command_count, vectors = 32, 6, generate_vectors(3000, 768)
     cluster.start_node("indexer", memory_mib=memory_mib)

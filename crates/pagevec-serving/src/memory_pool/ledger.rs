@@ -15,6 +15,8 @@ const MAX_CLASS_BYTES: usize = 768 << 20;
 const SCAN_DIVISOR: usize = 8;
 /// [`MemoryClass::Load`] has at most half of the node's memory in each region, or this if it is more.
 const MIN_LOAD_BYTES: usize = 16 << 20;
+/// [`MemoryClass::ImportPart`] has at most this fraction of the node's memory. One `pagevec import` needs 5/8.
+const IMPORT_PART_RATIO: f64 = 0.75;
 
 /// What memory is for. A task that holds a reservation waits only for one of a later class, from [`Self::ExportPart`] on.
 /// Each such class can always have one reservation, even beyond the capacity. So there is no deadlock, also
@@ -23,6 +25,9 @@ const MIN_LOAD_BYTES: usize = 16 << 20;
 pub enum MemoryClass {
     /// The body of a request, and what is decoded from it.
     Body,
+    /// The same for a part of an import on an indexer, whose builds leave the pool none of the node's memory. It is never
+    /// in the express region, so that the limit of its class covers all parts.
+    ImportPart,
     /// The records that a request reads, and the rows that it returns.
     Result,
     /// The rows of one part of an export, whose version holds a [`Self::Body`] reservation.
@@ -88,6 +93,7 @@ pub(super) struct Grant {
 pub(super) struct Capacity {
     express_bytes: usize,
     pub general_bytes: usize,
+    import_part_bytes: usize,
     scan_bytes: usize,
     load_bytes: usize,
 }
@@ -98,6 +104,7 @@ impl Capacity {
         Self {
             express_bytes,
             general_bytes: byte_count - express_bytes,
+            import_part_bytes: MAX_CLASS_BYTES.min((node_bytes as f64 * IMPORT_PART_RATIO) as usize),
             scan_bytes: MAX_CLASS_BYTES.min(node_bytes / SCAN_DIVISOR),
             load_bytes: (node_bytes / 2).clamp(MIN_LOAD_BYTES, MAX_CLASS_BYTES),
         }
@@ -110,6 +117,7 @@ impl Capacity {
     /// Returns the limit for several reservations of `class` in the general region.
     pub fn get_class_bytes(self, class: MemoryClass) -> usize {
         match class {
+            MemoryClass::ImportPart => self.import_part_bytes,
             MemoryClass::Load => self.load_bytes,
             _ if class >= MemoryClass::Scan => self.scan_bytes,
             _ => MAX_CLASS_BYTES,
@@ -149,6 +157,7 @@ impl Ledger {
     pub fn fits_express_region(&self, capacity: Capacity, class: MemoryClass, byte_count: usize) -> bool {
         self.express_bytes.iter().sum::<usize>() + MIN_FREE_EXPRESS_COUNT * byte_count
             <= capacity.express_bytes
+            && class != MemoryClass::ImportPart
             && (class != MemoryClass::Load
                 || self.express_bytes[class as usize] + byte_count <= capacity.load_bytes)
     }

@@ -24,6 +24,8 @@ use crate::segments::PageKey;
 
 /// How long a request waits for memory before it is refused.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for [`MemoryClass::ImportPart`], which waits for the uploads of other parts to the store.
+const IMPORT_PART_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 const CONTENTION_SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
 /// A body or a result up to this size is bounded by the number of requests alone, and never locks the pool.
 pub(crate) const MAX_EXEMPT_BYTES: usize = 256 << 10;
@@ -209,7 +211,9 @@ impl MemoryPool {
         class: MemoryClass,
         byte_count: usize,
     ) -> Result<MemoryReservation> {
-        timeout_at(compute_deadline(WAIT_TIMEOUT), self.wait_for_bytes(class, byte_count))
+        let wait_timeout =
+            if class == MemoryClass::ImportPart { IMPORT_PART_WAIT_TIMEOUT } else { WAIT_TIMEOUT };
+        timeout_at(compute_deadline(wait_timeout), self.wait_for_bytes(class, byte_count))
             .await
             .map_err(|_| create_overload_error())
     }
@@ -267,7 +271,8 @@ impl MemoryPool {
         // A reservation that is not received is released, which takes the lock.
         drop(state);
         for (grant, sender) in grants {
-            let request_token = (grant.class == MemoryClass::Body).then(Arc::default);
+            let request_token =
+                matches!(grant.class, MemoryClass::Body | MemoryClass::ImportPart).then(Arc::default);
             sender.send(MemoryReservation { pool: self.clone(), grant, request_token }).ok();
         }
         output

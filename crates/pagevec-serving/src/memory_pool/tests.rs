@@ -212,3 +212,16 @@ async fn suspended_bodies_wait_for_other_requests_without_blocking_any() {
     assert_eq!(join_all(growths).now_or_never(), Some(vec![Ok(()), Ok(())]));
     assert_eq!(pool.get_used_bytes(), 40 * MIB);
 }
+
+#[tokio::test(start_paused = true)]
+async fn import_parts_fit_the_memory_of_the_node_or_run_alone() {
+    let pool = MemoryPool::new(MemoryPoolConfig::default(), PageCache::new(32 << 20));
+    let _export = try_reserve(&pool, MemoryClass::Body, 40 * MIB).unwrap();
+    for (part_mib, expected_count) in [(1, 24), (8, 3), (80, 1)] {
+        let parts = Vec::from_iter(std::iter::from_fn(|| {
+            try_reserve(&pool, MemoryClass::ImportPart, part_mib * MIB)
+        }));
+        assert_eq!(parts.len(), expected_count);
+        assert!(try_reserve(&pool, MemoryClass::Body, 40 * MIB).is_some());
+    }
+}

@@ -9,8 +9,8 @@ use axum::response::Response;
 use bytes::Bytes;
 use pagevec_index::{PartId, RowBatch, VersionSide};
 use pagevec_node::{
-    BaseSnapshot, Control, ExportDescription, ImportRequest, ImportStatus, MatchingReceipts,
-    MemoryReservation, RowSelection, Scope, SelectionDescription,
+    BaseSnapshot, Control, ExportDescription, ImportRequest, ImportStatus, MatchingReceipts, MemoryClass,
+    MemoryReservation, Role, RowSelection, Scope, SelectionDescription,
 };
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
@@ -174,8 +174,10 @@ async fn put_import_part(
 ) -> Result<Response, ApiError> {
     let JobParameters { job_id, part_index } = parse_job_path(path)?;
     let first_id = parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?.first_id;
-    let (rows, mut reservation) =
-        state.read_body(request).await?.parse(move |bytes| decode_part(bytes, first_id)).await?;
+    let is_query_node = state.node.get_local_member().role.includes(Role::Query);
+    let memory_class = if is_query_node { MemoryClass::Body } else { MemoryClass::ImportPart };
+    let body = state.body_reader.with_memory_class(memory_class).read_body(request).await?;
+    let (rows, mut reservation) = body.parse(move |bytes| decode_part(bytes, first_id)).await?;
     // The rows are encoded for the store.
     let byte_count = 2 * rows.get_memory_bytes();
     reservation.wait_for_growth(byte_count).await?;

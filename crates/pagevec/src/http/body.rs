@@ -43,6 +43,7 @@ fn check_body_size(description: &str, byte_count: usize, max_body_bytes: usize) 
 pub struct BodyReader {
     max_body_bytes: usize,
     memory_pool: Arc<MemoryPool>,
+    memory_class: MemoryClass,
     pool: CodecPool,
     small_body_limit: ReceiveLimit,
     /// Separate, because its holders can wait for `memory_pool`.
@@ -53,12 +54,24 @@ impl BodyReader {
     /// `max_body_bytes` limits one body, before and after inflation; `memory_pool` limits their sum.
     pub fn new(max_body_bytes: usize, memory_pool: Arc<MemoryPool>, pool: CodecPool) -> Self {
         let [small_body_limit, large_body_limit] = [MAX_UNRESERVED_BODY_COUNT; 2].map(ReceiveLimit::new);
-        Self { max_body_bytes, memory_pool, pool, small_body_limit, large_body_limit }
+        Self {
+            max_body_bytes,
+            memory_pool,
+            memory_class: MemoryClass::Body,
+            pool,
+            small_body_limit,
+            large_body_limit,
+        }
     }
 
     /// Returns a reader with the same limits, whose small bodies never wait for those of this one.
     pub fn with_separate_permits(&self) -> Self {
         Self { small_body_limit: ReceiveLimit::new(MAX_UNRESERVED_BODY_COUNT), ..self.clone() }
+    }
+
+    /// Returns a reader with the same limits, whose bodies reserve their memory in `memory_class`.
+    pub fn with_memory_class(&self, memory_class: MemoryClass) -> Self {
+        Self { memory_class, ..self.clone() }
     }
 
     /// Returns the size up to which a binary body, and its decoded form, are never refused as too large.
@@ -108,7 +121,7 @@ impl BodyReader {
         declared_bytes: usize,
     ) -> Result<(Vec<u8>, MemoryReservation), ApiError> {
         let mut buffer = Vec::with_capacity(declared_bytes.min(MAX_UNCOUNTED_BODY_BYTES as usize));
-        let mut reservation = self.memory_pool.create_reservation(MemoryClass::Body);
+        let mut reservation = self.memory_pool.create_reservation(self.memory_class);
         let mut stream = body.into_data_stream();
         let (mut progress_time, mut next_progress_bytes) = (Instant::now(), 0);
         let limit =
@@ -152,7 +165,7 @@ impl BodyReader {
 
     /// Includes what a typical body takes once it is parsed, because a reservation cannot wait in order to grow.
     async fn reserve_body(&self, byte_count: usize) -> Result<MemoryReservation, ApiError> {
-        Ok(self.memory_pool.reserve_bytes(MemoryClass::Body, byte_count * 5 / 2).await?)
+        Ok(self.memory_pool.reserve_bytes(self.memory_class, byte_count * 5 / 2).await?)
     }
 
     /// `permit_limit` is set if the body has a permit of that limit instead of a reservation.
