@@ -61,8 +61,6 @@ def test_costly_pattern_scans_do_not_block_a_cheap_scan_of_another_namespace(clu
         )
 
 
-# Not strict, because the overlap of the writes depends on timing.
-@pytest.mark.xfail(raises=WritePatternsExceededMemory, strict=False)
 def test_patterns_of_concurrent_writes_stay_within_the_memory(cluster):
     memory_mib, namespaces = 32, [f"matter-{index}" for index in range(12)]
     node = cluster.start_node("query", f"--request-memory={memory_mib}MiB", memory_mib=memory_mib)

@@ -18,6 +18,7 @@ mod mirror_reporter;
 mod namespace;
 mod namespace_listing;
 mod packing;
+mod patterns;
 mod query;
 mod query_costs;
 mod query_waits;
@@ -46,6 +47,7 @@ pub use metadata::MetadataService;
 pub use mirror_reporter::RepairMirror;
 pub use namespace::{Namespace, NamespaceRegistry, check_namespace_name};
 pub use packing::pack_by_bytes;
+pub use patterns::compile_patterns;
 pub use query::{
     Backend, OpenSnapshot, QueryPermit, QueryService, ReadBatch, ReadQuota, ReadSet, ReadVersion, Stage,
     StageDurations, get_stage_durations, measure_stages, read_current_records, read_current_rows,

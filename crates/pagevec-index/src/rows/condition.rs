@@ -1,6 +1,7 @@
 //! The conditions of writes: filters on the stored row, whose operands can name the values being written.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
@@ -106,6 +107,24 @@ impl Condition {
             Self::And(children) | Self::Or(children) => children.iter().flat_map(Self::list_leaves).collect(),
             Self::Not(child) => child.list_leaves(),
             Self::Filter(_) | Self::Reference { .. } => vec![self],
+        }
+    }
+
+    pub(super) fn has_pattern(&self) -> bool {
+        self.list_leaves()
+            .into_iter()
+            .any(|leaf| matches!(leaf, Self::Filter(filter) if filter.has_pattern()))
+    }
+
+    /// See [`Filter::detach_patterns`].
+    pub(super) fn detach_patterns(&mut self) -> Vec<Arc<TextCondition>> {
+        match self {
+            Self::And(children) | Self::Or(children) => {
+                Filter::limit_patterns(children.iter_mut().flat_map(Self::detach_patterns))
+            }
+            Self::Not(child) => child.detach_patterns(),
+            Self::Filter(filter) => filter.detach_patterns(),
+            Self::Reference { .. } => Vec::new(),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Write requests and their validation.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -10,8 +11,9 @@ use super::limits::{
     MAX_ROW_ATTRIBUTE_BYTES,
 };
 use super::{
-    AttributeSchema, AttributeType, Attributes, Filter, FilterPatch, InvalidInput, Metric, Patch, RowBatch,
-    RowId, ScalarType, Schema, SchemaUpdate, Value, WriteConditions, abbreviate_text, ensure_input,
+    AttributeSchema, AttributeType, Attributes, Condition, Filter, FilterPatch, InvalidInput, Metric, Patch,
+    RowBatch, RowId, ScalarType, Schema, SchemaUpdate, TextCondition, Value, WriteConditions,
+    abbreviate_text, ensure_input,
 };
 
 /// One atomic write. `delete_filter` applies first, then `filter_patch`, and then the operations that name ids.
@@ -149,6 +151,23 @@ impl WriteRequest {
     /// Returns whether a filter selects any of the changed rows.
     pub fn has_filter(&self) -> bool {
         self.delete_filter.is_some() || self.filter_patch.is_some()
+    }
+
+    /// Returns whether a filter or a condition has a pattern.
+    pub fn has_pattern(&self) -> bool {
+        let WriteConditions { upsert, patch, delete } = &self.conditions;
+        let patch_filter = self.filter_patch.as_ref().map(|patch| &patch.filter);
+        self.delete_filter.iter().chain(patch_filter).any(Filter::has_pattern)
+            || [upsert, patch, delete].into_iter().flatten().any(Condition::has_pattern)
+    }
+
+    /// Applies [`Filter::detach_patterns`] to all filters and conditions.
+    pub fn detach_patterns(&mut self) -> Vec<Arc<TextCondition>> {
+        let WriteConditions { upsert, patch, delete } = &mut self.conditions;
+        let patch_filter = self.filter_patch.as_mut().map(|patch| &mut patch.filter);
+        (self.delete_filter.iter_mut().chain(patch_filter).flat_map(Filter::detach_patterns))
+            .chain([upsert, patch, delete].into_iter().flatten().flat_map(Condition::detach_patterns))
+            .collect()
     }
 
     /// Returns whether the request has a patch or a condition.

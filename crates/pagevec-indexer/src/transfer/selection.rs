@@ -11,11 +11,16 @@ use pagevec_index::{
     Filter, ID_FIELD, PartId, RowBatch, RowDigest, RowMatcher, Schema, VECTOR_FIELD, VersionSide,
 };
 use pagevec_serving::state::find_snapshot;
-use pagevec_serving::{Artifacts, LoadedVersion, MemoryClass, MemoryReservation, Namespace};
+use pagevec_serving::{
+    Artifacts, LoadedVersion, MemoryClass, MemoryReservation, Namespace, compile_patterns,
+};
 use pagevec_storage::Priority;
 
 use super::export_service::{Export, ExportDescription, ExportService};
 use super::selection_plan::{PartList, Planner};
+
+/// The patterns of a plan reserve at most this fraction of the pool, which must also hold its version and its parts.
+const PATTERN_MEMORY_DIVISOR: usize = 4;
 
 /// What to export of a version.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -61,6 +66,7 @@ pub(super) struct SelectionPlan {
     matcher: Option<RowMatcher>,
     parts: PartList,
     _memory: MemoryReservation,
+    _pattern_memory: MemoryReservation,
 }
 
 /// The last plan of a loaded version. Planning holds the lock.
@@ -257,8 +263,16 @@ impl ExportService {
             (VersionSide::Base, Some(target)) => (target, Some(version)),
             _ => (version, other_version),
         };
+        let mut compiled = selection.clone();
+        let _pattern_memory = compile_patterns(
+            &self.reader.environment,
+            compiled.filter.iter_mut().flat_map(Filter::detach_patterns).collect(),
+            self.memory_pool.create_reservation(MemoryClass::Body),
+            self.memory_pool.get_max_reservation_bytes() / PATTERN_MEMORY_DIVISOR,
+        )
+        .await?;
         let mut filter =
-            selection.conform_to_schemas(target.get_schema(), base.map(|base| base.get_schema()))?;
+            compiled.conform_to_schemas(target.get_schema(), base.map(|base| base.get_schema()))?;
         if let Some((filter, base)) = filter.as_mut().zip(base)
             && let Some(base_filter) = conform_to_base_analyzers(filter, target, base)?
             && side == VersionSide::Base
@@ -277,6 +291,7 @@ impl ExportService {
             schema,
             matcher: filter.map(RowMatcher::new),
             _memory: self.memory_pool.reserve_bytes(MemoryClass::Body, parts.get_memory_bytes()).await?,
+            _pattern_memory,
             parts,
         };
         Ok((export.clone(), cached_plan.insert(plan.into()).clone()))

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagevec_error::ErrorCode;
-use pagevec_index::{Attributes, Filter, RowId, SearchRequest, Value, WriteRequest};
+use pagevec_index::{Attributes, Condition, Filter, RowId, SchemaUpdate, SearchRequest, Value, WriteRequest};
 use pagevec_node::{
-    GroupCountRequest, GroupKey, LookupRequest, NodeConfig, ReadQuota, ReadRequest, ReadResult, Role, Scope,
-    SortKey,
+    GroupCountRequest, GroupKey, LookupRequest, NodeConfig, ReadQuota, ReadRequest, ReadResult, Role,
+    RowSelection, Scope, SortKey,
 };
 use serde_json::json;
 use tokio::time::sleep;
@@ -185,4 +185,35 @@ async fn queried_logs_beyond_half_of_the_memory_close_no_other_namespace() {
     assert!(node.get_index_memory_bytes() <= MEMORY_BYTES * 9 / 16, "the idle logs are not released");
     assert_eq!(count_assigned_segments(), segment_count);
     assert_eq!(node.get_health().missing_segment_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn patterns_of_writes_and_exports_are_reserved_until_they_are_dropped() {
+    let (deployment, scope) = (Deployment::new(), Scope::anonymous("documents"));
+    let node = deployment.start_node(1, Role::Query, 256 << 20).await;
+    let mut upserts = generate_rows(0..3, DIMENSION);
+    let texts = ["a", "b", "c"].map(|letter| letter.repeat(12));
+    upserts.attributes =
+        texts.iter().map(|text| Attributes::from_iter([("text", Value::from(text.as_str()))])).collect();
+    let schema = SchemaUpdate::from_json(&json!({"text": {"type": "string", "regex": true}})).unwrap();
+    node.write(&scope, WriteRequest { upserts, schema, ..WriteRequest::default() }).await.unwrap();
+    let create_filter =
+        |letter| Filter::from_json(&json!(["text", "Regex", format!(r"{letter}\w{{11}}")])).unwrap();
+    let pattern_bytes = create_filter("a").detach_patterns()[0].compile_pattern();
+    assert!(pattern_bytes > 512 << 10, "{pattern_bytes}");
+    let get_used_bytes = || node.get_memory_pool().get_used_bytes();
+
+    let mut request = WriteRequest { delete_filter: Some(create_filter("a")), ..WriteRequest::default() };
+    (request.deletes, request.conditions.delete) =
+        (vec![1.into(), 2.into()], Some(Condition::Filter(create_filter("b"))));
+    let (outcome, peak_bytes) = measure_peak_bytes(node.write(&scope, request), get_used_bytes).await;
+    assert_eq!(outcome.unwrap().deleted_count, 2);
+    assert!(peak_bytes >= 2 * pattern_bytes, "the write has reserved {peak_bytes} bytes");
+    assert_eq!(get_used_bytes(), 0);
+
+    let job_id = node.begin_export(&scope).await.unwrap().job_id;
+    let selection = RowSelection { filter: Some(create_filter("c")), ..RowSelection::default() };
+    let description = node.get_export_service().describe_selection("documents", job_id, &selection).await;
+    assert_eq!(description.unwrap().target.part_count, 1);
+    assert!(get_used_bytes() >= pattern_bytes, "the export has reserved {} bytes", get_used_bytes());
 }

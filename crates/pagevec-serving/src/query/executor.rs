@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::Filter;
-use pagevec_index::limits::MAX_FILTER_PATTERN_COUNT;
 use pagevec_storage::Priority;
 
 use super::admission::QueryPermit;
@@ -69,10 +68,7 @@ impl QueryService {
             None => has_pattern.then(|| batch.requests.to_vec()),
         };
         let filters = own_requests.iter_mut().flatten().filter_map(ReadRequest::get_filter_mut);
-        // Conforming refuses a filter with more patterns.
-        let patterns = filters
-            .flat_map(|filter| filter.detach_patterns().into_iter().take(MAX_FILTER_PATTERN_COUNT + 1));
-        let patterns = Vec::from_iter(patterns);
+        let patterns = Vec::from_iter(filters.flat_map(Filter::detach_patterns));
         let batch = ReadBatch { requests: own_requests.as_deref().unwrap_or(batch.requests), ..batch };
         let account = self
             .cost_ledger

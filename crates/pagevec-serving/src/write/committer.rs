@@ -44,6 +44,7 @@ use crate::limits::Limits;
 use crate::memory_pool::{MemoryClass, MemoryPool, MemoryReservation};
 use crate::namespace::{Namespace, NamespaceRegistry};
 use crate::namespace_listing::spawn_tombstone_update;
+use crate::patterns::compile_write_patterns;
 use crate::state::{Head, StoredHead, list_committed_imports};
 
 /// The memory of a request beside its rows.
@@ -126,10 +127,15 @@ impl Committer {
     pub(super) async fn queue_request(
         self: &Arc<Self>,
         namespace: Arc<Namespace>,
-        request: Commit,
-        memory: MemoryReservation,
+        mut request: Commit,
+        mut memory: MemoryReservation,
         deadline: Instant,
     ) -> Result<CommitReply> {
+        if let Some(write) = request.operation.get_write().filter(|write| write.has_pattern()) {
+            let compiled;
+            (compiled, memory) = Box::pin(compile_write_patterns(&self.environment, write, memory)).await?;
+            request.operation = Arc::new(Operation::Write(compiled));
+        }
         let (reply, receiver) = oneshot::channel();
         let arrival_index =
             namespace.get_state::<CommitQueue>().arrival_count.fetch_add(1, Ordering::Relaxed);

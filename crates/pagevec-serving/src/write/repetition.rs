@@ -16,8 +16,10 @@ use super::protocol::{Committed, create_unknown_outcome_error};
 use super::target_resolver::{TargetResolver, WriteTargets};
 use crate::artifacts::Artifacts;
 use crate::head::HeadReader;
+use crate::memory_pool::MemoryClass;
 use crate::namespace::Namespace;
 use crate::packing::pack_by_bytes;
+use crate::patterns::compile_write_patterns;
 use crate::query::{QueryService, ReadSet, read_current_rows};
 use crate::state::{Head, JobKind, create_discarded_write_error};
 use crate::versions::{LoadedVersion, VersionCache};
@@ -163,13 +165,17 @@ impl RepetitionResolver {
             return Ok(None);
         }
         let snapshot = self.version_cache.load_version(namespace, head.clone()).await?;
+        let memory = self.query_service.memory_pool.create_reservation(MemoryClass::Commit);
+        let (request, _memory) = compile_write_patterns(&self.environment, request, memory).await?;
+        let operation = Operation::Write(request);
         let targets = self
             .target_resolver
-            .resolve_targets(namespace, &head, operation, &Default::default(), None)
+            .resolve_targets(namespace, &head, &operation, &Default::default(), None)
             .await?
             .targets;
         let applied_counts = targets.as_ref().map(WriteTargets::count_rows);
-        let (mut request, schema) = (request.clone(), snapshot.get_schema().clone());
+        let Operation::Write(mut request) = operation else { unreachable!("the operation is a write") };
+        let schema = snapshot.get_schema().clone();
         let conform = move || (request.conform(Some(&schema)).as_ref() == Ok(&schema)).then_some(request);
         let Some(request) = self.environment.compute(conform).await else { return Ok(None) };
         let matched_count = match &request.delete_filter {

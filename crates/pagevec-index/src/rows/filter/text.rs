@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
 use super::Filter;
+use crate::rows::limits::MAX_FILTER_PATTERN_COUNT;
 use crate::rows::{InvalidInput, Schema, TextIndexSet, TextIndexes, Value, abbreviate_text, ensure_input};
 
 /// A pattern tests every string of a segment, which costs at least as much as this many comparisons.
@@ -229,10 +230,15 @@ impl TextCondition {
 
     /// Compiles a pattern, which can take long, and returns its memory. An invalid one fails when it is conformed.
     pub fn compile_pattern(&self) -> usize {
-        if let Ok(TextMatcher::Pattern(pattern)) = self.get_matcher() {
-            pattern.get_memory_bytes()
-        } else {
-            0
+        self.get_matcher().ok();
+        self.measure_pattern()
+    }
+
+    /// Like [`Self::compile_pattern`], but the condition does not retain a pattern that this call compiles.
+    pub fn measure_pattern(&self) -> usize {
+        match self.create_temporary_matcher().as_deref() {
+            Ok(TextMatcher::Pattern(pattern)) => pattern.get_memory_bytes(),
+            _ => 0,
         }
     }
 
@@ -259,6 +265,13 @@ impl TextCondition {
 }
 
 impl Filter {
+    /// Returns the `patterns` of one filter that conforming compiles before it refuses their number.
+    pub(crate) fn limit_patterns(
+        patterns: impl Iterator<Item = Arc<TextCondition>>,
+    ) -> Vec<Arc<TextCondition>> {
+        patterns.take(MAX_FILTER_PATTERN_COUNT + 1).collect()
+    }
+
     pub(crate) fn list_text_conditions(&self) -> Vec<&TextCondition> {
         match self {
             Self::And(children) | Self::Or(children) => {
@@ -286,11 +299,11 @@ impl Filter {
     }
 
     /// Gives the filter its own copy of each pattern condition, so that the compiled pattern is dropped with it, and
-    /// returns those copies.
+    /// returns those of the copies that conforming would compile. It refuses a filter with more.
     pub fn detach_patterns(&mut self) -> Vec<Arc<TextCondition>> {
         match self {
             Self::And(children) | Self::Or(children) => {
-                children.iter_mut().flat_map(Self::detach_patterns).collect()
+                Self::limit_patterns(children.iter_mut().flat_map(Self::detach_patterns))
             }
             Self::Not(child) => child.detach_patterns(),
             Self::Text(condition) if condition.is_pattern() => {
