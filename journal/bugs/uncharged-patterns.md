@@ -12,7 +12,7 @@ A query charges each pattern as it compiles it, and drops them all before it wai
 
 ## Cost
 
-An owner compiles once per group of pages instead of once per subquery. A query is charged at least 128 KiB per pattern. The patterns of writes and exports, at most 80 per request, are still not charged.
+An owner compiles once per group of pages instead of once per subquery. A query is charged at least 128 KiB per pattern. Those of [writes and exports](uncharged-write-patterns.md) were charged later.
 
 ## Tests
 

@@ -130,3 +130,23 @@ def test_pattern_scans_a_segment_within_the_memory(cluster):
     initial_mib = node.read_memory_mib()
     assert node.count_rows(filters=["text", "Regex", "^[a-z]"]) == 8000
     assert node.read_memory_mib("VmHWM") - initial_mib <= memory_mib
+
+
+class GroupKeysExceededMemory(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=GroupKeysExceededMemory, strict=True)
+def test_long_keys_of_many_groups_stay_within_the_memory(cluster):
+    memory_mib, values = 32, {f"key{index}": "x" * 4096 for index in range(7)}
+    node = cluster.start_node("query", f"--request-memory={memory_mib}MiB", memory_mib=memory_mib)
+    node.write_rows(build_upserts([1], [[1, 2]], tags=list(range(10_000)), **values))
+    initial_mib = node.read_memory_mib("VmHWM")
+    body = {"aggregate_by": {"count": ["Count"]}, "group_by": [*values, {"tag": ["ForEachUnique", "tags"]}]}
+    response = node.send_request("POST", "/v2/namespaces/docs/query", body)
+    assert response.status == 400 and "memory" in response.body["error"], response
+    growth_mib = node.read_memory_mib("VmHWM") - initial_mib
+    if growth_mib > 4 * memory_mib:
+        raise GroupKeysExceededMemory(
+            f"one refused count added {growth_mib} MiB with --memory={memory_mib}MiB"
+        )
