@@ -5,7 +5,6 @@ import json
 import time
 
 import numpy as np
-import pytest
 from background_load import assert_success_or_temporary_error, build_searches, repeat_in_background, stop_node
 from local_cluster import build_upserts, generate_vectors, map_concurrently, poll_condition, wait_until
 

@@ -86,7 +86,7 @@ fn lower_thresholds(random: &Random, topology: &mut Topology) {
     lower_setting(random, 0.3, &mut indexer.max_overlay_patch_bytes, &[0, 12, 12]);
     lower_setting(random, 0.6, &mut indexer.overlay_page_bytes, &[0, 100]);
     lower_setting(random, 0.4, &mut indexer.max_merged_layer_bytes, &[0, 100]);
-    lower_setting(random, 0.4, &mut indexer.max_preloaded_log_bytes, &[0, 2000]);
+    indexer.max_preloaded_log_bytes = 20 * indexer.max_merged_layer_bytes;
 }
 
 fn lower_setting<T: Clone>(random: &Random, probability: f64, setting: &mut T, values: &[T]) {
