@@ -9,6 +9,8 @@
 **Fix.** The committer, the check of a repeated write and the plan of an export measure each pattern with a temporary compilation, wait for that memory, and then compile one copy that all
 validations share. No size is refused: a write with more than the pool runs alone.
 
+**Failed attempt.** The first version stopped advancing the base of the write before it compiled. A model tester showed that a delete of 32 patterns then outlasted the receipts of a busy namespace.
+
 **Cost.** Each pattern is compiled twice. Such a write copies its rows once more, and gets 429 after waiting 5 s for the memory. An export is charged at most a quarter of the pool.
 
 **Tests.** `patterns_of_writes_and_exports_are_reserved_until_they_are_dropped` and `test_patterns_of_concurrent_writes_stay_within_the_memory`.

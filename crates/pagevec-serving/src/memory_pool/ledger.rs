@@ -91,7 +91,7 @@ pub(super) struct Grant {
 
 #[derive(Clone, Copy)]
 pub(super) struct Capacity {
-    express_bytes: usize,
+    pub express_bytes: usize,
     pub general_bytes: usize,
     import_part_bytes: usize,
     scan_bytes: usize,

@@ -26,6 +26,8 @@ use crate::segments::PageKey;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for [`MemoryClass::ImportPart`], which waits for the uploads of other parts to the store.
 const IMPORT_PART_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The requests that wait in [`MemoryReservation::suspend_for_growth`] at once. A query keeps its permit meanwhile.
+const MAX_SUSPENDED_GROWTH_COUNT: usize = 32;
 const CONTENTION_SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
 /// A body or a result up to this size is bounded by the number of requests alone, and never locks the pool.
 pub(crate) const MAX_EXEMPT_BYTES: usize = 256 << 10;
@@ -374,7 +376,8 @@ impl MemoryReservation {
             Err(error) if error.code == ErrorCode::Overloaded => {}
             result => return result,
         }
-        if !self.try_suspend(retained_bytes) {
+        let min_bytes = self.pool.measure_capacity().express_bytes / MAX_SUSPENDED_GROWTH_COUNT;
+        if !self.try_suspend(retained_bytes.max(min_bytes)) {
             return self.wait_for_growth(byte_count).await;
         }
         let mut replacement = self.pool.reserve_bytes(self.grant.class, byte_count).await?;

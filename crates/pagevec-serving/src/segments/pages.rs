@@ -284,36 +284,33 @@ impl PageLoader {
         .await
     }
 
-    /// Like [`Self::load_pages`], but first waits for the memory of all `extents` unless nearly all are cached. The
-    /// caller keeps the pages alive even if the cache evicts them.
+    /// Like [`Self::load_pages`], but first waits for the memory of those that are not cached. The caller keeps the
+    /// pages alive even if the cache evicts them.
     pub async fn load_stage_pages(
         self: &Arc<Self>,
         namespace: &NamespaceKey,
         stage: PageStage,
         extents: Vec<Extent>,
     ) -> Result<LoadedPages> {
-        let (mut pages, mut missing_bytes) = (Vec::with_capacity(extents.len()), 0);
-        for &extent in &extents {
-            match self.cache.get(&namespace.get_page_key(extent)) {
-                Some(page) => pages.push(page),
-                None => missing_bytes += extent.length as usize,
-            }
+        let find_cached = |extent: &Extent| self.cache.get(&namespace.get_page_key(*extent));
+        let cached_pages: Vec<Option<Arc<SectionPage>>> = extents.iter().map(find_cached).collect();
+        let misses = extents.into_iter().zip(&cached_pages).filter(|(_, page)| page.is_none());
+        let missing_extents = Vec::from_iter(misses.map(|(extent, _)| extent));
+        if missing_extents.is_empty() {
+            return Ok(LoadedPages { pages: cached_pages.into_iter().flatten().collect(), memory: None });
         }
-        // The common case, without the cost of one future per page.
-        if pages.len() == extents.len() {
-            return Ok(LoadedPages { pages, memory: None });
-        }
-        drop(pages);
         let has_columns = matches!(stage, PageStage::Filter | PageStage::Columns);
         let environment = self.store.get_environment();
         environment.count_event_if(has_columns, "column outside its segment");
         environment.count_event_if(!has_columns, "ids outside their segment");
         let mut memory = None::<PageMemory>;
-        if missing_bytes > MAX_EXEMPT_BYTES {
-            let byte_count = extents.iter().map(|extent| extent.length as usize).sum();
+        let byte_count: usize = missing_extents.iter().map(|extent| extent.length as usize).sum();
+        if byte_count > MAX_EXEMPT_BYTES {
             memory = Some(Arc::new(self.memory_pool.wait_for_bytes(stage.into(), byte_count).await));
         }
-        Ok(LoadedPages { pages: self.load_pages(namespace, extents).await?, memory })
+        let mut new_pages = self.load_pages(namespace, missing_extents).await?.into_iter();
+        let pages = cached_pages.into_iter().filter_map(|page| page.or_else(|| new_pages.next())).collect();
+        Ok(LoadedPages { pages, memory })
     }
 
     /// Like [`Self::load_pages`], but adds no page to the cache.

@@ -119,13 +119,20 @@ impl VersionCache {
             Some(loading) => namespaces.retain(|(namespace, _)| namespace.name != loading.name),
             None => drop(namespaces.pop()),
         }
+        // Without this condition, the namespaces could release each other's small logs at each query, and gain nothing.
+        let loaded = namespaces.iter().filter_map(|(namespace, _)| self.get_loaded_version(namespace));
+        let can_protect_primaries =
+            loaded.map(|loaded| loaded.get_log_memory_bytes()).sum::<u64>() + secondary_bytes >= excess_bytes;
         for (namespace, last_use) in namespaces {
             let protects_primaries = loading_namespace.is_some() && excess_bytes > secondary_bytes;
             if excess_bytes == 0 || last_use.elapsed() < MIN_IDLE_TIME && !protects_primaries {
                 break;
             }
-            let min_bytes =
-                if protects_primaries { 0 } else { usage.capacity_bytes / MIN_RELEASED_LOG_DIVISOR };
+            let min_bytes = if protects_primaries && can_protect_primaries {
+                0
+            } else {
+                usage.capacity_bytes / MIN_RELEASED_LOG_DIVISOR
+            };
             excess_bytes = excess_bytes.saturating_sub(self.release_log(&namespace, min_bytes));
         }
         excess_bytes <= secondary_bytes

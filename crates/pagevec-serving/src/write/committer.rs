@@ -36,7 +36,7 @@ use super::queue::{
 };
 use super::retention::RetentionChange;
 use super::target_resolver::TargetResolver;
-use super::transfer::{AdmittedWrite, WriteLeases, advance_tracked_bases};
+use super::transfer::{AdmittedWrite, TrackedBase, WriteLeases, advance_tracked_bases};
 use crate::artifacts::Artifacts;
 use crate::head::{HeadReader, observe_stored_head};
 use crate::indexer_notifier::IndexerNotifier;
@@ -86,7 +86,7 @@ impl Committer {
         self.cluster.register_method(self, Self::handle_lease_renewal);
     }
 
-    async fn handle_commit(self: Arc<Self>, mut request: Commit) -> Result<CommitReply> {
+    async fn handle_commit(self: Arc<Self>, request: Commit) -> Result<CommitReply> {
         let deadline = Instant::now() + request.timeout;
         let namespace = self.namespaces.open(&request.namespace)?;
         namespace.observe_published_version(request.min_version);
@@ -96,7 +96,7 @@ impl Committer {
             return Ok(repetition
                 .map_or(CommitReply::Committed(Committed::from_record(0, 0, None)), CommitReply::Repeated));
         }
-        let memory = match &*request.operation {
+        let (base, memory) = match &*request.operation {
             Operation::Write(write) => {
                 let Commit { request_id, base_version, text_build_bytes, .. } = request;
                 let admission = match namespace.get_state::<WriteLeases>().take_lease(request_id) {
@@ -106,17 +106,15 @@ impl Committer {
                         self.admit_write(&namespace, request_id, base_version, size).await?
                     }
                 };
-                let AdmittedWrite { base, memory } = match admission {
-                    Ok(admitted) => admitted,
+                match admission {
+                    Ok(AdmittedWrite { base, memory }) => (Some(base), memory),
                     Err(reply) => return Ok(*reply),
-                };
-                request.base_version = base.get_version();
-                memory
+                }
             }
             // Indexing must be able to publish while writes fill the pool.
-            _ => self.memory_pool.create_reservation(MemoryClass::Commit),
+            _ => (None, self.memory_pool.create_reservation(MemoryClass::Commit)),
         };
-        self.queue_request(namespace, request, memory, deadline).await
+        self.queue_request(namespace, request, base, memory, deadline).await
     }
 
     pub(super) async fn reserve_write_memory(&self, size: WriteSize) -> Result<MemoryReservation> {
@@ -124,10 +122,12 @@ impl Committer {
         reserve_commit_memory(&self.memory_pool, byte_count, size.text_build_bytes).await
     }
 
+    /// A write has a `base`, which replaces that of `request`, and advances until its patterns are compiled.
     pub(super) async fn queue_request(
         self: &Arc<Self>,
         namespace: Arc<Namespace>,
         mut request: Commit,
+        base: Option<Arc<TrackedBase>>,
         mut memory: MemoryReservation,
         deadline: Instant,
     ) -> Result<CommitReply> {
@@ -136,6 +136,7 @@ impl Committer {
             (compiled, memory) = Box::pin(compile_write_patterns(&self.environment, write, memory)).await?;
             request.operation = Arc::new(Operation::Write(compiled));
         }
+        request.base_version = base.map_or(request.base_version, |base| base.get_version());
         let (reply, receiver) = oneshot::channel();
         let arrival_index =
             namespace.get_state::<CommitQueue>().arrival_count.fetch_add(1, Ordering::Relaxed);

@@ -287,10 +287,8 @@ impl Committer {
         let (fetch, timeout) = (FetchWrite { request_id }, self.limits.write_timeout);
         let fetch = self.cluster.call_with_response_timeout(&sender, fetch, timeout, SENDER_RESPONSE_TIMEOUT);
         let Ok(operation) = fetch.await else { return Ok(None) };
-        let (name, base_version) = (announcement.namespace, base.get_version());
-        drop(base);
         let request = Commit {
-            namespace: name,
+            namespace: announcement.namespace,
             request_id,
             base_version,
             min_version,
@@ -299,7 +297,7 @@ impl Committer {
             identity,
             timeout: announcement.timeout,
         };
-        self.queue_request(namespace, request, memory, deadline).await.map(Some)
+        self.queue_request(namespace, request, Some(base), memory, deadline).await.map(Some)
     }
 
     pub(super) async fn handle_lease_request(
