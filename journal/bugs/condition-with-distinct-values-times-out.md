@@ -8,6 +8,6 @@
 
 **Fix.** If that takes fewer selects, the committer fetches the tested columns by position, applies the patches, and compares the values itself. Each condition without a reference is one select.
 
-**Cost.** None measured. A reference to an array still takes the selects, since a column lacks the order and the repetitions of elements.
+**Cost.** None measured. [Arrays](condition-with-distinct-arrays-times-out.md) followed later.
 
 **Test.** `condition_with_distinct_values_takes_few_subqueries`.

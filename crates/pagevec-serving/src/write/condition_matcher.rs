@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use pagevec_index::{Attributes, Condition, Filter, ID_FIELD, IdSet, InvalidInput, RowId, Schema};
+use pagevec_error::unwind_if_cancelled;
+use pagevec_index::{
+    Attributes, Condition, Filter, ID_FIELD, IdSet, InvalidInput, RowId, RowMatcher, Schema,
+};
 
-/// A [`Condition`] whose references compare scalars.
+/// A [`Condition`] with the results of its leaves without a reference.
 pub struct ConditionMatcher {
     condition: Condition,
     schema: Schema,
@@ -13,19 +16,8 @@ pub struct ConditionMatcher {
 }
 
 impl ConditionMatcher {
-    /// Returns `None` if a reference of `condition` involves an array, whose column does not determine its value.
-    pub fn new(condition: &Condition, schema: &Schema) -> Option<Self> {
-        let is_array = |name: &String| {
-            schema.attributes.get(name).is_some_and(|declared| declared.attribute_type.is_array)
-        };
-        let has_array = condition.list_leaves().into_iter().any(|leaf| {
-            matches!(leaf, Condition::Reference { attribute, new_attribute, .. } if is_array(attribute) || is_array(new_attribute))
-        });
-        (!has_array).then(|| Self {
-            condition: condition.clone(),
-            schema: schema.clone(),
-            filter_matches: Vec::new(),
-        })
+    pub fn new(condition: &Condition, schema: &Schema) -> Self {
+        Self { condition: condition.clone(), schema: schema.clone(), filter_matches: Vec::new() }
     }
 
     /// Returns the leaves without a reference. They are not yet conformed.
@@ -61,9 +53,10 @@ impl ConditionMatcher {
             if let Condition::Filter(_) = leaf {
                 return Ok(filter_matches.next().expect("each filter has its matches").contains(id));
             }
+            unwind_if_cancelled();
             let mut filter = leaf.bind_values(new_values);
             self.schema.conform_filter(&mut filter).map_err(|error| error.with_context("$ref_new"))?;
-            Ok(filter.matches(id, stored_values))
+            Ok(RowMatcher::new(filter).matches(id, stored_values))
         })
     }
 }

@@ -36,8 +36,10 @@ const SELECT_CONCURRENCY: usize = 16;
 const FILTER_COPY_COUNT: usize = 3;
 /// A number counts 8 bytes toward the limit on a row's attributes, and a record stores it in at least 2.
 const MAX_LOGICAL_BYTES_PER_STORED_BYTE: usize = 4;
-/// The values that the check of a condition fetches at once.
+/// The values that one select of the check of a condition fetches.
 const MAX_FETCHED_KEY_BYTES: usize = 8 << 20;
+/// Only its record bounds the size of an array, so large rows take many selects.
+const FETCH_CONCURRENCY: usize = 4;
 /// The large rows that the check of their size reads at once.
 const MAX_CHECKED_BATCH_BYTES: u64 = 16 << 20;
 
@@ -292,9 +294,8 @@ impl StoredRows<'_> {
             let select_count = groups
                 .len()
                 .min(groups.len() * condition_bytes as usize / MAX_SELECT_CONDITION_BYTES as usize);
-            if let Some(matcher) = ConditionMatcher::new(condition, self.schema)
-                && matcher.list_filters().len() + 1 < select_count
-            {
+            let matcher = ConditionMatcher::new(condition, self.schema);
+            if matcher.list_filters().len() + 1 < select_count {
                 return self.compare_fetched_values(matcher, expected_value, existing, groups).await;
             }
         }
@@ -353,8 +354,8 @@ impl StoredRows<'_> {
             |name: String| Some((stored_schema.attributes.get(&name)?.attribute_type.scalar, name));
         let (types, names): (Vec<_>, Vec<_>) =
             matcher.list_tested_names().into_iter().filter_map(find_column).unzip();
-        let (matcher, mut matches) = (Arc::new(matcher), Vec::new());
-        for batch in pack_key_batches(&self.snapshot, &names, rows, MAX_FETCHED_KEY_BYTES) {
+        let matcher = Arc::new(matcher);
+        let compare_batch = async |batch: Vec<SelectMatch>| {
             let keys = service.fetch_stored_keys(self.namespace, &self.snapshot, &names, &batch).await?;
             let new_values = Vec::from_iter(batch.iter().map(|row| new_values[&row.id].clone()));
             let (matcher, names, types) = (matcher.clone(), names.clone(), types.clone());
@@ -365,7 +366,7 @@ impl StoredRows<'_> {
                 for ((row, keys), new_values) in batch.into_iter().zip(keys).zip(new_values) {
                     unwind_if_cancelled();
                     let values =
-                        keys.iter().zip(&types).map(|(key, &scalar_type)| key.to_scalar(scalar_type));
+                        keys.iter().zip(&types).map(|(key, &scalar_type)| key.to_filtered_value(scalar_type));
                     let mut values: Attributes =
                         names.iter().zip(values).filter_map(|(name, value)| Some((name, value?))).collect();
                     patches.patch_attributes(&row.id, &mut values);
@@ -378,9 +379,11 @@ impl StoredRows<'_> {
                 }
                 Result::<_>::Ok(matches)
             };
-            matches.extend(self.resolver.store.get_environment().compute(compare_rows).await?);
-        }
-        Ok(matches)
+            self.resolver.store.get_environment().compute(compare_rows).await
+        };
+        let batches = pack_key_batches(&self.snapshot, &names, rows, MAX_FETCHED_KEY_BYTES);
+        let comparisons = Vec::from_iter(batches.into_iter().map(&compare_batch));
+        stream::iter(comparisons).buffered(FETCH_CONCURRENCY).try_concat().await
     }
 
     /// Returns the function from the size of a record to an upper bound on the logical size of its attributes.

@@ -50,6 +50,13 @@ impl ValueKey {
         }
     }
 
+    /// Returns a value that every filter treats like the one with this key. An array loses the order and the repetitions
+    /// of its elements.
+    pub fn to_filtered_value(&self, scalar_type: ScalarType) -> Option<Value> {
+        let Self::Elements(elements) = self else { return self.to_scalar(scalar_type) };
+        Some(Value::Array(elements.iter().filter_map(|element| element.to_scalar(scalar_type)).collect()))
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         size_of::<Self>()
             + match self {

@@ -153,6 +153,46 @@ async fn condition_with_distinct_values_takes_few_subqueries() {
 }
 
 #[tokio::test]
+async fn condition_with_distinct_arrays_takes_few_subqueries() {
+    const ROW_COUNT: u64 = 4000;
+    let store = start_store();
+    let node = start_node(&store, "query", 256, &[]).await;
+    let indexer = start_node(&store, "indexer", 256, &[]).await;
+    let api = &node.api;
+    let create_readers = |id: u64| match id % 5 {
+        0 => None,
+        1 => Some(Vec::new()),
+        2 => Some(vec![id]),
+        _ => Some(vec![id + 2, id, id + 2]),
+    };
+    let create_row = |id: u64| json!({"readers": create_readers(id), "owner": id});
+    let version = upsert_rows(api, ROW_COUNT, json!({"readers": "[]int", "owner": "int"}), create_row).await;
+    wait_for_flush(api, &version).await;
+    drop(indexer);
+    patch_by_filter(api, json!(["id", "Lt", 100]), json!({"readers": [50, 51]})).await.expect_success();
+    let get_readers = |id: u64| if id < 100 { Some(vec![50, 51]) } else { create_readers(id) };
+    let get_new_readers = |id: u64| (!id.is_multiple_of(13)).then(|| vec![ROW_COUNT + 9, id + id % 3]);
+    let patches = (0..ROW_COUNT).map(|id| json!({"id": id, "readers": get_new_readers(id), "is_new": true}));
+    let operand = json!({"$ref_new": "readers"});
+    let write = json!({
+        "patch_rows": Json::from_iter(patches),
+        "patch_condition": ["Or", [["readers", "NotContainsAny", operand], ["owner", "In", operand]]],
+    });
+    let initial_count = read_metric(api, "pagevec_subqueries_served_total").await;
+    api.post_body("docs", write).await.expect_success();
+    let subquery_count = read_metric(api, "pagevec_subqueries_served_total").await - initial_count;
+    assert!(subquery_count <= 20, "{subquery_count} subqueries");
+    let query = json!({"rank_by": ["id", "asc"], "top_k": ROW_COUNT, "filters": ["is_new", "Eq", true]});
+    let rows = api.post_body("docs/query", query).await.expect_success()["rows"].take();
+    let expected = (0..ROW_COUNT).filter(|&id| {
+        let new_readers = get_new_readers(id).unwrap_or_default();
+        !get_readers(id).iter().flatten().any(|reader| new_readers.contains(reader))
+            || new_readers.contains(&id)
+    });
+    assert!(rows.as_array().unwrap().iter().map(|row| row["id"].as_u64().unwrap()).eq(expected));
+}
+
+#[tokio::test]
 async fn delete_filters_during_an_import_are_evaluated_in_batches() {
     let store = start_store();
     let node = start_node(&store, "query", 128, &[]).await;
