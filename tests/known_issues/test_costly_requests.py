@@ -84,7 +84,7 @@ def test_patterns_of_concurrent_writes_stay_within_the_memory(cluster):
         )
 
 
-@pytest.mark.xfail(raises=ArrayConditionTimedOut, run=False, reason="imports a million rows and takes 75 s")
+@pytest.mark.skipif("not config.option.runxfail", reason="imports a million rows and takes 75 s")
 def test_condition_on_a_distinct_array_per_row_does_not_time_out(cluster):
     row_count, generator = 1_000_000, np.random.default_rng(1)
     node = cluster.start_node("query")
@@ -107,9 +107,7 @@ def test_condition_on_a_distinct_array_per_row_does_not_time_out(cluster):
     raise ArrayConditionTimedOut(f"2 attempts of {len(indexes)} conditional patches got {response}")
 
 
-@pytest.mark.xfail(
-    raises=PatchFlushFilledLog, run=False, reason="takes 50 s, and its flush rewrites 1 GB of arrays"
-)
+@pytest.mark.skipif("not config.option.runxfail", reason="takes 50 s, and its flush rewrites 1 GB of arrays")
 def test_flush_of_a_large_filter_patch_does_not_fill_the_log(cluster):
     row_count, vectors = 50_000, generate_vectors(50_000, 8)
     node = cluster.start_node("query")

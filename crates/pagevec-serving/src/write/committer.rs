@@ -13,7 +13,7 @@ use futures::future::join3;
 use pagevec_catalog::{
     IdempotencyRecord, Receipt, WriteIdentity, make_artifact_id, update_head_history, write_pinned_head,
 };
-use pagevec_cluster::Cluster;
+use pagevec_cluster::{Cluster, Health};
 use pagevec_error::{Error, ErrorCode, Result, catch_panic};
 use pagevec_storage::{Environment, Priority, Store};
 use parking_lot::Mutex;
@@ -39,7 +39,7 @@ use super::target_resolver::TargetResolver;
 use super::transfer::{AdmittedWrite, TrackedBase, WriteLeases, advance_tracked_bases};
 use crate::artifacts::Artifacts;
 use crate::head::{HeadReader, observe_stored_head};
-use crate::indexer_notifier::IndexerNotifier;
+use crate::indexer_notifier::{IndexerNotifier, find_job_holder};
 use crate::limits::Limits;
 use crate::memory_pool::{MemoryClass, MemoryPool, MemoryReservation};
 use crate::namespace::{Namespace, NamespaceRegistry};
@@ -51,6 +51,9 @@ use crate::state::{Head, StoredHead, list_committed_imports};
 const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 const MAX_ATTEMPT_COUNT: u32 = 8;
 const CONFLICT_DELAY: Duration = Duration::from_millis(25);
+/// Each log entry beyond half of their limit adds this to the interval between the swaps of writes. By default that
+/// reaches 1 s, and the second half lasts for three minutes.
+const PACING_DELAY_PER_ENTRY: Duration = Duration::from_micros(2500);
 
 /// The committer's state for one namespace.
 #[derive(Default)]
@@ -181,6 +184,7 @@ impl Committer {
     ) {
         let mut known = self.head_reader.get_stored_head(namespace);
         let mut estimator = DrainEstimator::default();
+        let mut paced_version = None;
         loop {
             {
                 let mut queue = namespace.get_state::<CommitQueue>().arrivals.lock();
@@ -210,6 +214,14 @@ impl Committer {
                 continue;
             }
             sort_requests(waiting);
+            if waiting.front().is_some_and(|pending| !pending.is_control())
+                && paced_version != Some(stored.head.version)
+                && let Some(delay) = self.find_pacing_delay(&stored.head)
+            {
+                (paced_version, known) = (Some(stored.head.version), Some(stored));
+                tokio::time::sleep(delay).await;
+                continue;
+            }
             estimator.refuse_late_writes(waiting, &self.limits);
             *group = take_group(waiting, &stored.head, &self.limits);
             if group.is_empty() {
@@ -231,6 +243,18 @@ impl Committer {
                 }
             }
         }
+    }
+
+    /// Returns how long the next writes wait for further ones, so that the log has entries left when a long flush ends.
+    /// Without a responsive leader, that would only postpone their refusal.
+    fn find_pacing_delay(&self, head: &Head) -> Option<Duration> {
+        let max_count = self.limits.max_log_entry_count;
+        let excess_count =
+            head.log.len().checked_sub(max_count / 2).filter(|_| head.log.len() < max_count)?;
+        find_job_holder(&self.cluster, head)
+            .filter(|leader| self.cluster.get_health(leader) == Health::Responsive)?;
+        let age_ms = self.environment.get_unix_time_ms().saturating_sub(head.log.last()?.time_ms);
+        (PACING_DELAY_PER_ENTRY * excess_count as u32).checked_sub(Duration::from_millis(age_ms))
     }
 
     /// Like [`IdempotencyStore::find_repetition`], and accounts for the requests that were committed without a record.

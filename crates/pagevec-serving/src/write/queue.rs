@@ -104,7 +104,7 @@ impl Pending {
         matches!(*self.request.operation, Operation::Upload(_))
     }
 
-    fn is_control(&self) -> bool {
+    pub fn is_control(&self) -> bool {
         matches!(*self.request.operation, Operation::Control(_))
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagevec_simulation::{Topology, run_scenario};
+use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 
 use super::purges::{contains_marker, generate_marker_rows, wait_for_erasure};
 use super::*;
@@ -92,4 +92,35 @@ fn purge_erases_a_row_that_the_second_range_deletes_with_or_without_a_new_leader
             check_settled_rows(&simulation).await;
         });
     }
+}
+
+#[test]
+fn continuous_writes_do_not_fill_the_log_during_a_long_flush() {
+    let mut topology = Topology::default();
+    // The paced half of these entries lasts for 20 s.
+    topology.limits.max_log_entry_count = 256;
+    run_scenario(topology, async |simulation| {
+        index_rows(&simulation, 0, 0..10).await;
+        let start = tokio::time::Instant::now();
+        // The probes succeed, so the leader keeps its role.
+        let is_failing: fn(usize, Access, &str) -> bool = |node, access, key| {
+            INDEXERS.contains(&node) && access == Access::Put && is_data_key(key) && !key.contains("!probe")
+        };
+        let failing_requests = Some((is_failing, Duration::from_secs(3600)));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        for _ in 0..128 {
+            upsert_rows(&simulation, 0, 11..12).await;
+        }
+        let unpaced_duration = start.elapsed();
+        assert!(unpaced_duration < Duration::from_secs(17), "{unpaced_duration:?}");
+        while start.elapsed() < unpaced_duration + Duration::from_secs(18) {
+            let write_start = tokio::time::Instant::now();
+            upsert_rows(&simulation, 0, 11..12).await;
+            assert!(write_start.elapsed() < Duration::from_millis(500));
+        }
+        assert!(simulation.get_head(NAME).log.len() > 200);
+        simulation.set_store_faults(StoreFaults::default());
+        simulation.wait_until_settled(NAME).await;
+        simulation.assert_readable(NAME).await;
+    });
 }
