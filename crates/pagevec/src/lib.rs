@@ -4,5 +4,6 @@ pub mod bulk;
 pub mod cli;
 pub mod client;
 pub mod http;
+mod log_output;
 mod output;
 pub mod wire;

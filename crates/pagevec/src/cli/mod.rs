@@ -59,6 +59,7 @@ pub enum Command {
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     // Each store read in progress holds a connection.
     pagevec_store::reserve_descriptors();
+    scopeguard::defer! { crate::log_output::flush_log_lines(); }
     match command {
         Command::Demo(arguments) => run_future(None, demo::run_demo(arguments)),
         Command::Dev(arguments) => run_future(Some(NonZeroUsize::MIN), dev::run_dev(arguments)),

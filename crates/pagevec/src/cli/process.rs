@@ -6,6 +6,8 @@ use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
+use crate::log_output::LogOutput;
+
 /// Starts the line on stdout that tells a parent process the bound address.
 pub const LISTENING_PREFIX: &str = "listening on ";
 
@@ -33,7 +35,7 @@ impl LogArguments {
             EnvFilter::try_new(&self.log).with_context(|| format!("--log {:?} is invalid", self.log))?;
         let builder = tracing_subscriber::fmt()
             .with_env_filter(filter)
-            .with_writer(std::io::stderr)
+            .with_writer(LogOutput::start_writer()?)
             .log_internal_errors(false);
         match self.log_format {
             LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use reqwest::Method;
 use rustix::process::Signal;
@@ -202,4 +203,33 @@ async fn the_denials_of_a_node_without_keys_have_records() {
     }
     let records = parse_lines(&std::fs::read_to_string(log_file.path()).unwrap());
     assert_eq!(Vec::from_iter(records.iter().map(|record| &record["outcome"])), ["denied"; 2]);
+}
+
+#[tokio::test]
+async fn a_blocked_stderr_refuses_only_the_requests_that_need_a_record() {
+    for audit_flags in [&[][..], &["--audit-level", "metadata"]] {
+        let store = start_store();
+        let mut command =
+            create_serve_command(&store, &["--role", "query", "--log", "info,pagevec::access=debug"]);
+        let mut node = Node::spawn(command.args(audit_flags).stderr(Stdio::piped())).await;
+        let api = &node.api;
+        api.upsert_row("docs", 1).await.expect_success();
+        // The access lines of these requests exceed the capacity of the pipe.
+        let fill_pipe = async {
+            for _ in 0..1000 {
+                api.get_path("/v1/namespaces/docs/schema").await.expect_success();
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), fill_pipe).await.expect("the node has stopped");
+        api.upsert_row("docs", 2).await.expect_error(503, "audit_unavailable", "audit log");
+        api.get_path("/metrics").await.expect_success();
+        if audit_flags.is_empty() {
+            assert_eq!(api.count_rows("docs").await.expect_success()["aggregations"]["count"], 1);
+        }
+
+        let mut stderr = node.child.stderr.take().unwrap();
+        tokio::spawn(async move { tokio::io::copy(&mut stderr, &mut tokio::io::sink()).await });
+        wait_until("writes succeed again", async || api.upsert_row("docs", 3).await.status == 200).await;
+        assert_eq!(api.count_rows("docs").await.expect_success()["aggregations"]["count"], 2);
+    }
 }

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 
 use super::destination::Destination;
 use crate::http::{ApiError, Code};
+use crate::log_output::wait_for_log_lines;
 
 /// The time that a response waits for its record. The log is unavailable while it has an older unwritten one.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -158,6 +159,11 @@ impl AuditLog {
             waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
         }
     }
+}
+
+/// Like [`AuditLog::flush_records`], for the audit lines of a node without an audit level.
+pub(super) async fn flush_audit_lines() -> Result<(), ApiError> {
+    wait_for_log_lines().await.then_some(()).ok_or_else(create_unavailable_error)
 }
 
 fn create_unavailable_error() -> ApiError {

@@ -16,6 +16,7 @@ use pagevec_node::WriteOutcome;
 use serde::Serialize;
 
 use self::event::{AuditEvent, RequestSummary};
+use self::log::flush_audit_lines;
 pub use self::log::{AuditLevel, AuditLog};
 use self::query_body::encode_query_body;
 use super::principal::Principal;
@@ -66,6 +67,10 @@ impl AuditSubject {
         request.extensions().get().cloned().expect("every route with a key has the middleware")
     }
 
+    fn has_log_lines(&self) -> bool {
+        self.log.is_none() && matches!(self.request.policy, AuditPolicy::Change(_) | AuditPolicy::Export(_))
+    }
+
     fn includes_level(&self, level: AuditLevel) -> bool {
         self.log.as_ref().is_some_and(|log| log.level >= level)
     }
@@ -78,7 +83,7 @@ impl AuditSubject {
         let event = AuditEvent::new(self, None);
         let Some(log) = &self.log else {
             event.log_line();
-            return Ok(());
+            return flush_audit_lines().await;
         };
         log.check_availability()?;
         log.append_with_fallback(event.encode_record()).await
@@ -183,8 +188,12 @@ pub(super) async fn audit_request<F: Future<Output = Response>>(
         details: response.extensions_mut().remove().unwrap_or_default(),
         ..scopeguard::ScopeGuard::into_inner(event)
     };
-    let Some(write) = event.emit_event() else { return response };
-    match write.await {
+    let result = match event.emit_event() {
+        Some(write) => write.await,
+        None if subject.has_log_lines() => flush_audit_lines().await,
+        None => Ok(()),
+    };
+    match result {
         Err(error) if response.status().is_success() && !matches!(policy, AuditPolicy::Change(_)) => {
             error.into_response()
         }
@@ -196,6 +205,8 @@ pub(super) async fn audit_request<F: Future<Output = Response>>(
 pub(super) async fn admit_audited_request(state: &ApiState, request: &mut Request) -> Result<(), ApiError> {
     if let Some(log) = &state.audit_log {
         log.wait_for_capacity().await?;
+    } else if AuditSubject::from_request(request).has_log_lines() {
+        flush_audit_lines().await?;
     }
     AuditSubject::from_request(request).admission.get_or_init(|| ());
     // The other audited methods have a body, after which their operation begins.
