@@ -662,6 +662,8 @@ paths:
       summary: Describe a namespace, which need not exist, for `pagevec backup` and `pagevec restore` of the same release
       x-access: admin
       x-actions: [admin]
+      parameters:
+        - {name: check_objects, in: query, schema: {type: boolean, default: false}, description: Fail with 409 if an object with rows of the namespace is lost}
       responses:
         "200":
           description: Its version, its history, its snapshots and the progress of its restore
@@ -721,6 +723,7 @@ paths:
         - $ref: "#/components/parameters/Prefix"
         - $ref: "#/components/parameters/Cursor"
         - $ref: "#/components/parameters/PageSize"
+        - {name: check_objects, in: query, schema: {type: boolean, default: false}, description: Also report the namespaces with a lost object}
       responses:
         "200":
           description: The cluster as this node sees it
@@ -1238,6 +1241,7 @@ components:
         blocking_export_ids: {type: array, items: {type: integer}}
         blocking_import_ids: {type: array, items: {type: integer}}
         blocking_nodes: {type: array, items: {type: string}, description: "The paused or superseded nodes for which a pending purge waits. The metadata of a namespace omits it"}
+        is_collection_failing: {type: boolean, description: "Whether a pending purge waits because deletions fail. The metadata of a namespace omits it"}
         bucket_retention: {type: [string, "null"], description: "Why the purge has no proof, if the bucket retains deleted objects"}
     Snapshot:
       type: object

@@ -18,4 +18,7 @@ last probes end within one message delay, which no run showed. Each returns with
 A tester of the roles found the same chance withdrawal, for 5 to 7 s, in 4 of 5 periods of 40 s in which all nodes' uploads were throttled or slow. With the second probe it
 showed in 1 of 8. The retries of a throttled probe still outlast its 2 s. A longer timeout was not tried, because it delays the replacement of a stalled committer.
 
+A second attempt kept a node ready while it and its peer had both recently needed retries, unless its last 32 attempts had failed. A node still withdrew at an error rate of 60%, and one
+without any store access was not detected in time beside errors of 20%. It was dropped.
+
 **Tests.** `error_rate_of_the_whole_store_never_makes_all_query_nodes_unready`, and the expected failure `error_rate_of_the_whole_store_makes_no_query_node_unready`.

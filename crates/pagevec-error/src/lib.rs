@@ -80,6 +80,11 @@ impl Error {
         self.code == ErrorCode::CorruptData
     }
 
+    /// Whether an object was missing or damaged. A missing one is lost only if its version was still retained.
+    pub fn is_missing_or_corrupt(&self) -> bool {
+        matches!(self.code, ErrorCode::VersionRetired | ErrorCode::CorruptData)
+    }
+
     /// Whether the operation took no effect of its own and may succeed later.
     pub fn is_transient(&self) -> bool {
         use ErrorCode::*;

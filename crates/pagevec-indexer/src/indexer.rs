@@ -20,6 +20,7 @@ use crate::scheduling::admission::AdmissionQueues;
 use crate::scheduling::flush_budget::FlushBudget;
 use crate::scheduling::flush_policy::FlushPolicy;
 use crate::scheduling::log_budget::LogBudget;
+use crate::scheduling::read_failures::{GetReadFailure, ReadFailures};
 use crate::scheduling::supervisor::Supervisor;
 use crate::scheduling::term::CatalogClient;
 use crate::transfer::export_service::ExportService;
@@ -169,6 +170,12 @@ impl Indexer {
                 progress: namespace.get_state::<ImportProgress>().get_progress(request.import_id),
                 failure: namespace.get_state::<ImportFailure>().get_repeated_error(),
             })
+        });
+        cluster.register_method(&supervisor, async |supervisor, request: GetReadFailure| {
+            let namespace = supervisor.namespaces.open(&request.namespace)?;
+            let version = supervisor.catalog.version_cache.get_loaded_version(&namespace);
+            Ok(version
+                .and_then(|version| namespace.get_state::<ReadFailures>().find_repeated_error(&version)))
         });
         indexer.supervisor = Some(supervisor);
         indexer

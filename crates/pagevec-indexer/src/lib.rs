@@ -20,6 +20,7 @@ pub use building::source::Size;
 pub use config::IndexerConfig;
 pub use indexer::Indexer;
 pub use scheduling::planner::{Compaction, CompactionPolicy};
+pub use scheduling::read_failures::GetReadFailure;
 pub use transfer::export_service::{ExportDescription, ExportService};
 pub use transfer::import_service::{CommitImportRequest, ImportService, ImportStatus, MatchingReceipts};
 pub use transfer::namespace_copy::{CopyOutcome, NamespaceCopy};

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use pagevec_cluster::{Member, Role, Rpc};
 use pagevec_error::Result;
+use pagevec_indexer::GetReadFailure;
 use pagevec_serving::state::Head;
-use pagevec_serving::{Namespace, RunDeletions, Scope};
+use pagevec_serving::{Namespace, RequiredObjects, RunDeletions, Scope, find_job_holder};
 use pagevec_storage::VERSIONING_MESSAGE;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -194,6 +195,24 @@ impl Node {
                 self.cluster.call(&committer, request, REPORT_TIMEOUT).await.unwrap_or_default();
         }
         Ok(health)
+    }
+
+    /// Fails if an object with rows of a namespace or of its snapshots is missing.
+    pub async fn check_row_objects(&self, scope: &Scope) -> Result<()> {
+        let namespace = self.serving.namespaces.open(scope.get_namespace())?;
+        self.serving.metadata_service.check_objects(&namespace, RequiredObjects::Rows).await
+    }
+
+    /// Fails if an object of a namespace is missing, or if its maintenance keeps failing on a damaged one.
+    pub async fn check_objects(&self, scope: &Scope) -> Result<()> {
+        let namespace = self.serving.namespaces.open(scope.get_namespace())?;
+        self.serving.metadata_service.check_objects(&namespace, RequiredObjects::All).await?;
+        let Some(leader) = find_job_holder(&self.cluster, &namespace.get_newest_head()) else {
+            return Ok(());
+        };
+        let request = GetReadFailure { namespace: namespace.name.clone() };
+        // A leader that does not answer has its own warning.
+        self.cluster.call(&leader, request, REPORT_TIMEOUT).await.unwrap_or_default().map_or(Ok(()), Err)
     }
 
     /// Returns `None` if this node has not loaded `namespace`, or if that has no segment.

@@ -17,6 +17,7 @@ mod metadata;
 mod mirror_reporter;
 mod namespace;
 mod namespace_listing;
+mod object_check;
 mod packing;
 mod patterns;
 mod query;
@@ -46,6 +47,7 @@ pub use memory_pool::{MemoryClass, MemoryPool, MemoryPoolConfig, MemoryReservati
 pub use metadata::MetadataService;
 pub use mirror_reporter::RepairMirror;
 pub use namespace::{Namespace, NamespaceRegistry, check_namespace_name};
+pub use object_check::RequiredObjects;
 pub use packing::pack_by_bytes;
 pub use patterns::compile_patterns;
 pub use query::{

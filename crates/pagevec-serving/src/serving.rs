@@ -93,6 +93,7 @@ impl Serving {
             max_exact_bytes: limits.max_exact_bytes,
         });
         version_cache.register_preload_handler();
+        version_cache.register_run_page_handler();
         cluster.spawn(version_cache.clone().close_idle_namespaces());
         if let Some(mirror) = store.get_mirror() {
             let reporter = MirrorReporter {

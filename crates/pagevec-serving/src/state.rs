@@ -82,7 +82,7 @@ pub struct ImportCommit {
     /// The last flushed version after `version`, which names the newest write set of the import.
     #[serde(default)]
     pub write_set_version: Option<u64>,
-    /// The version of the last recovery that has invalidated the checkpoints of the build, or 0.
+    /// The version of the last recovery or restart that has invalidated the checkpoints of the build, or 0.
     #[serde(default)]
     pub recovery_version: u64,
     /// Whether the log and the write sets can lack writes after `version`. Such an import is never published.

@@ -98,6 +98,13 @@ pub(super) fn encode_page(kind: FrameKind, page: &impl Serialize, capacity: usiz
     frame
 }
 
+/// Encodes `page` as one sealed frame, for `extent` with the length of the result.
+pub(super) fn encode_sealed_page(kind: FrameKind, page: &impl Serialize, extent: Extent) -> Vec<u8> {
+    let mut frame = encode_page(kind, page, extent.length as usize);
+    seal_frame(&Extent { length: frame.len() as u64, ..extent }, &mut frame);
+    frame
+}
+
 /// Returns a hash of the values in `page`. Runs store it, so it must not change with [`FORMAT_VERSION`].
 pub(super) fn hash_page(kind: FrameKind, page: &impl Serialize) -> u64 {
     const HASH_VERSION: u8 = 2;

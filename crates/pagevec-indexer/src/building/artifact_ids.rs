@@ -37,3 +37,8 @@ impl IdAllocator {
 pub fn get_job_number(term_id: u64, id: ArtifactId) -> Option<u32> {
     (get_epoch(id) == term_id).then_some((get_nonce(id) >> 32) as u32)
 }
+
+/// Returns whether `id` is an output of the build of `import_id`, which another build would replace.
+pub fn is_import_output(import_id: u64, id: ArtifactId) -> bool {
+    get_job_number(import_id, id).is_some_and(|number| number & IMPORT_OUTPUT_FLAG != 0)
+}

@@ -52,8 +52,10 @@ impl MaintenanceJob for CompactionJob {
         let JobFactory { services, term, locks, .. } = factory;
         let index = &version.index;
         let capacity = services.run_builder.compute_capacity(version.get_schema(), index, 0);
+        let omitted_ids = term.get_read_failures().list_omitted_runs(&index.manifest);
         let list_busy_ids = || {
-            index.manifest.runs.iter().map(|run| run.id).filter(|&id| locks.borrow().is_locked(id)).collect()
+            let ids = index.manifest.runs.iter().map(|run| run.id);
+            ids.filter(|&id| locks.borrow().is_locked(id) || omitted_ids.contains(&id)).collect()
         };
         let query_nodes = services.cluster.list_members_with_role(Role::Query);
         let max_row_count = compute_replaceable_row_count(&services.config, &query_nodes, capacity.dimension);

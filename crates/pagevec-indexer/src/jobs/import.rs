@@ -1,5 +1,7 @@
 //! The job that builds a committed import. Its steps have checkpoints, so a new attempt continues the last one.
 
+use std::time::Duration;
+
 use futures::FutureExt;
 use futures::future::try_join;
 use pagevec_catalog::ImportRefusal;
@@ -16,12 +18,17 @@ use super::import_publication::{BuiltImport, publish_import};
 use super::maintenance_job::{EndedJob, JobLauncher, MaintenanceJob};
 use super::pending_conflicts::list_earlier_imports;
 use crate::AUDIT_LOG_TARGET;
+use crate::building::artifact_ids::is_import_output;
 use crate::building::deduplication::{DeduplicationPlan, list_import_sources};
 use crate::building::run_builder::{BuildInput, BuildOutput};
 use crate::building::source::Size;
+use crate::scheduling::read_failures::find_artifact_id;
 use crate::scheduling::run_locks::RunLocks;
 use crate::transfer::namespace_copy::release_copy_exports;
 use crate::transfer::progress::{ImportFailure, ImportProgress};
+
+/// A build that has failed on one of its own outputs for this long starts again.
+const RESTART_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct ImportBuildJob {
@@ -88,8 +95,17 @@ async fn run_import(
         Ok(())
     };
     let Err(error) = publish.await else { return Ok(()) };
+    let failure_duration = job.term.namespace.get_state::<ImportFailure>().record_error(import_id, &error);
+    if failure_duration > RESTART_DELAY
+        && find_artifact_id(&error).is_some_and(|id| is_import_output(import_id, id))
+    {
+        job.term.commit_control(Control::RestartImport { job_id: import_id }).await?;
+        let namespace = &job.term.namespace.name;
+        tracing::error!(%error, %namespace, import_id, "building an import again, because an output is lost");
+        return Ok(());
+    }
     // Until then the object can be restored. Later imports, patches and purges wait for the import.
-    if job.term.namespace.get_state::<ImportFailure>().record_error(import_id, &error) > job.job_lifetime {
+    if failure_duration > job.job_lifetime {
         let refusal = ImportRefusal::MissingObject;
         job.term.commit_control(Control::RefuseImport { job_id: import_id, refusal }).await?;
         let namespace = &job.term.namespace.name;

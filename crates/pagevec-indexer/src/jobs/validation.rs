@@ -35,16 +35,18 @@ pub struct ValidationJob {
 
 impl MaintenanceJob for ValidationJob {
     fn start_due_jobs(&mut self, launcher: &mut JobLauncher) {
+        let manifest = &launcher.version.index.manifest;
         // The term does not wait for the end of the backoff.
         if self.failure_time.is_some_and(|time| time.elapsed() < VALIDATION_BACKOFF)
             || launcher.count_own_jobs() > 0
+            || !launcher.factory.term.get_read_failures().list_omitted_runs(manifest).is_empty()
         {
             return;
         }
         let is_idle = launcher.running_jobs.count_jobs() == 0
             && launcher.flush_plan.is_none_or(|plan| plan.is_deferred);
         let set = launcher.factory.publisher.get_validation_set();
-        if is_validation_due(&launcher.version.index.manifest, &set, is_idle) {
+        if is_validation_due(manifest, &set, is_idle) {
             let queue = launcher.factory.services.admission_queues.compactions.clone();
             launcher.spawn_job(JobMode::Background, |job| {
                 run_admitted(queue, run_validation(job).boxed()).boxed()

@@ -24,6 +24,7 @@ use crate::publication::deleted_rows::DeletedRows;
 use crate::publication::graph_updater::update_graph;
 use crate::publication::patch_resolver::PatchesByRun;
 use crate::publication::prefetcher::{BACKGROUND_PREFETCH_TIMEOUT, Prefetcher};
+use crate::scheduling::read_failures::ReadFailures;
 use crate::validation::validator::Validator;
 use crate::validation::{SearchLimits, SetUpdate, TaskGroundTruth, ValidationSet};
 
@@ -284,7 +285,14 @@ impl CandidateBuilder {
             if run.deletes.get_pending().len() > self.config.max_pending_delete_count {
                 let id = self.ids.allocate_id();
                 uploads.push(async move {
-                    let deleted = self.artifacts.read_deletes(&run.deletes).await?;
+                    let deleted = match self.artifacts.read_deletes(&run.deletes).await {
+                        // The positions stay pending, which only enlarges the manifest.
+                        Err(error) if error.is_missing_or_corrupt() => {
+                            self.prefetcher.namespace.get_state::<ReadFailures>().record_error(&error);
+                            return Ok(());
+                        }
+                        result => result?,
+                    };
                     self.artifacts.put_sealed(id, 0, &deleted).await?;
                     let previous = run.deletes.clone();
                     run.deletes.set_stored_bitmap(id, &deleted);

@@ -131,12 +131,14 @@ impl Publisher {
         let _permit = if ticket.is_flush { None } else { Some(self.trial_permits.acquire().await) };
         let environment = self.term.catalog.store.get_environment();
         let mut preemption_delay = PREEMPTION_DELAY;
+        let record_error = |error: &Error| self.term.get_read_failures().record_error(error);
         loop {
             let run_trial = || async {
                 // An edit of the index that is being replaced would have to be resolved again.
                 drop(self.commit_mutex.lock().await);
                 let base = self.pin_base(ticket).await?;
-                Box::pin(Trial::measure_edit(builder, &base, resolve_edit(base.clone()).await?)).await
+                let trial = Box::pin(Trial::measure_edit(builder, &base, resolve_edit(base.clone()).await?));
+                trial.await.inspect_err(record_error)
             };
             let trial = retry_transient(environment, RETRY_DELAY, run_trial).await?;
             let (trial, resolve_edit) = (&trial, &resolve_edit);
@@ -149,6 +151,7 @@ impl Publisher {
                 Box::pin(self.swap_index(ticket, trial, resolve_edit, preemption_delay))
                     .instrument(span)
                     .await
+                    .inspect_err(record_error)
             };
             loop {
                 match retry_transient(environment, RETRY_DELAY, || publish_trial(preemption_delay)).await? {

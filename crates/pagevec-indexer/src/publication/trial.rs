@@ -21,6 +21,7 @@ use crate::placement::rebalancer::summarize_placement;
 use crate::publication::base::Base;
 use crate::publication::candidate::{CandidateBuilder, CandidateIndex, EditKind, ResolvedEdit};
 use crate::publication::delete_resolver::contains_position;
+use crate::scheduling::read_failures::ReadFailures;
 use crate::validation::recall_check::{CheckScope, RecallCheck, RecallReport, SearchSettings};
 use crate::validation::{CandidateSearcher, QueryClass, SetUpdate, ValidationSet};
 
@@ -85,11 +86,16 @@ impl<'a> Trial<'a> {
         let change = SetChange { resolved: &resolved, changed_row_count, added_rows: &added_rows };
         let mut set = change.derive_set(builder, base, &index.manifest, resolved.set_update);
         set.is_rebased = false;
-        let drawn_numbers = validator.refill_set(artifacts, &index, &mut set).await?;
-        validator.scan_small_runs(artifacts, &index, &mut set).await?;
-
-        let ground_truth_end = Instant::now();
-        let outcome = check_recall(builder, snapshot, &index, &mut set, resolved.kind).await?;
+        let (drawn_numbers, ground_truth_end, outcome);
+        if let Some((index, mut set)) = omit_unreadable_runs(builder, snapshot, &index, &mut set).await? {
+            (drawn_numbers, ground_truth_end) = (RoaringBitmap::new(), Instant::now());
+            outcome = check_recall(builder, snapshot, &index, &mut set, resolved.kind, false).await?;
+        } else {
+            drawn_numbers = validator.refill_set(artifacts, &index, &mut set).await?;
+            validator.scan_small_runs(artifacts, &index, &mut set).await?;
+            ground_truth_end = Instant::now();
+            outcome = check_recall(builder, snapshot, &index, &mut set, resolved.kind, true).await?;
+        }
         let phase_durations =
             [prefetch_end - start, ground_truth_end - prefetch_end, ground_truth_end.elapsed()];
         if let EditKind::Import { .. } = resolved.kind {
@@ -158,11 +164,15 @@ impl<'a> Trial<'a> {
         let (load, upload) = builder.encode_rebased_manifest(snapshot, manifest, &self.index).await?;
         let measure_index = async {
             let index = load.await?;
-            Ok((self.confirm_recall(snapshot, &index, &set).await?, index))
+            let readable = omit_unreadable_runs(builder, snapshot, &index, &mut set.clone()).await?;
+            let (measured_index, set) = readable.as_ref().map_or((&index, &set), |(index, set)| (index, set));
+            let confirmation = self.confirm_recall(snapshot, measured_index, set).await?;
+            Ok((confirmation, measured_index.live_row_count, index))
         };
         let store_set = self.outcome.store_set(builder, set.clone(), has_new_settings);
-        let ((), stored_set, (confirmation, index)) = futures::try_join!(upload, store_set, measure_index)?;
-        if confirmation.is_none() && index.live_row_count > 0 {
+        let ((), stored_set, (confirmation, row_count, index)) =
+            futures::try_join!(upload, store_set, measure_index)?;
+        if confirmation.is_none() && row_count > 0 {
             builder.validator.environment.count_event_if(true, "unconfirmed rebase");
             return Ok(None);
         }
@@ -251,6 +261,37 @@ impl SetChange<'_> {
     }
 }
 
+/// Returns `index` and `set` without the rows of the runs that have a lost or damaged object, if there are such runs. A
+/// query that reads one gets an error, so only the others have a recall. This completes `set` for the small ones of those.
+async fn omit_unreadable_runs(
+    builder: &CandidateBuilder,
+    base: &IndexVersion,
+    index: &Arc<LoadedIndex>,
+    set: &mut ValidationSet,
+) -> Result<Option<(Arc<LoadedIndex>, ValidationSet)>> {
+    let CandidateBuilder { validator, artifacts, prefetcher, .. } = builder;
+    // No unmeasured run is published, so those of the edit itself are never omitted.
+    let mut omitted_ids = prefetcher.namespace.get_state::<ReadFailures>().list_omitted_runs(&index.manifest);
+    omitted_ids.retain(|&id| base.index.run_set.find_run_index(id).is_some());
+    if omitted_ids.is_empty() {
+        return Ok(None);
+    }
+    let mut manifest = index.manifest.clone();
+    manifest.runs.retain(|run| !omitted_ids.contains(&run.id));
+    // The manifest is never stored, and no artifact has the epoch 0.
+    let readable_index = prefetcher.load_manifest(base, 0, manifest, Some(index.clone())).await?;
+    validator.scan_small_runs(artifacts, &readable_index, set).await?;
+    let rows = validator.find_rows(&readable_index, 0, set.list_row_ids()).await?;
+    let readable_ids: FxHashSet<_> = rows.into_iter().map(|row| row.id).collect();
+    let mut readable_set = set.clone();
+    readable_set.remove_rows(|id| !readable_ids.contains(id));
+    let run_ids = Vec::from_iter(readable_index.global_runs.list_runs().map(|run| run.info.id));
+    readable_set.reset_depleted_queries(&run_ids);
+    validator.refill_set(artifacts, &readable_index, &mut readable_set).await?;
+    validator.scan_small_runs(artifacts, &readable_index, &mut readable_set).await?;
+    Ok(Some((readable_index, readable_set)))
+}
+
 /// Returns the scope that is due for `index`, which has `set` and follows `base`.
 fn choose_scope(
     builder: &CandidateBuilder,
@@ -274,20 +315,22 @@ fn choose_scope(
     }
 }
 
+/// Without `has_all_runs`, it lowers no setting, and leaves the rest of the check to a validation job.
 async fn check_recall(
     builder: &CandidateBuilder,
     base: &IndexVersion,
     index: &Arc<LoadedIndex>,
     set: &mut ValidationSet,
     kind: EditKind,
+    has_all_runs: bool,
 ) -> Result<CheckOutcome> {
     let CandidateBuilder { validator, artifacts, config, search_limits, .. } = builder;
     let due_scope = choose_scope(builder, base, index, set);
     // Concurrent trials find the same scope due. An import changes too much to leave it to another one.
     let guard =
         (due_scope > CheckScope::Rows).then(|| search_limits.extended_check.try_lock().ok()).flatten();
-    let scope =
-        if guard.is_some() || matches!(kind, EditKind::Import { .. }) { due_scope } else { CheckScope::Rows };
+    let is_extended = has_all_runs && (guard.is_some() || matches!(kind, EditKind::Import { .. }));
+    let scope = if is_extended { due_scope } else { CheckScope::Rows };
     let searcher = CandidateSearcher::new(validator, search_limits, artifacts, index, base, set);
     let check = RecallCheck {
         searcher: &searcher,
@@ -297,7 +340,7 @@ async fn check_recall(
     };
     let report = check.choose_settings(get_settings(base), scope).await?;
     set.merge_searched_lists(searcher.into_searched_lists());
-    let is_partial = report.scope < due_scope;
+    let is_partial = report.scope < due_scope || !has_all_runs;
     validator.environment.count_event_if(is_partial, "partial recall check");
     if report.alarm.is_some() {
         tracing::error!(namespace = %artifacts.namespace, ?report, "the recall check raised an alarm");

@@ -7,6 +7,7 @@ pub mod indexer_monitor;
 pub mod key_conversion;
 pub mod log_budget;
 pub mod planner;
+pub mod read_failures;
 pub mod retry;
 pub mod run_locks;
 pub mod running_jobs;

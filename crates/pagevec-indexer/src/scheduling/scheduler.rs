@@ -215,7 +215,11 @@ impl Scheduler {
             self.term.commit_control(control).await?;
             return Ok(Some(now));
         }
-        let is_idle = self.running_jobs.count_jobs() == 0 && !is_flush_pending && backoff_end.is_none();
+        // The work on omitted runs is only postponed.
+        let is_idle = self.running_jobs.count_jobs() == 0
+            && !is_flush_pending
+            && backoff_end.is_none()
+            && self.term.get_read_failures().list_omitted_runs(manifest).is_empty();
         // The listing that follows finds the uploads that were never committed.
         if is_idle && let Some(job) = head.find_newest_upload_job() {
             self.term.commit_control(Control::ExpireJob { job_id: job.id }).await?;
@@ -329,6 +333,7 @@ impl Scheduler {
                 tracing::warn!(%error, %namespace, "a maintenance task failed and is planned again");
                 metrics::counter!("pagevec_maintenance_failures_total").increment(1);
                 self.environment.count_event_if(true, "failed job");
+                self.term.get_read_failures().record_error(&error);
                 backoff.record_failure(error.code, duration);
             }
             _ => {}

@@ -17,6 +17,8 @@ use parking_lot::Mutex;
 
 use crate::scheduling::log_budget::{LogBudget, LogShare};
 
+use super::read_failures::ReadFailures;
+
 /// Reads and commits versions of namespaces.
 #[derive(Clone)]
 pub struct CatalogClient {
@@ -60,6 +62,10 @@ impl Term {
 
     pub fn open_artifacts(&self, priority: Priority) -> Artifacts {
         Artifacts::new(&self.catalog.store, &self.namespace.name, priority)
+    }
+
+    pub fn get_read_failures(&self) -> &ReadFailures {
+        self.namespace.get_state()
     }
 
     /// Returns the version that committed `control`.

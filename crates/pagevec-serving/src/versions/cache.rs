@@ -436,7 +436,7 @@ impl VersionCache {
         loaded: Vec<Arc<LoadedIndex>>,
     ) -> Result<Arc<LoadedIndex>> {
         let artifacts = &Artifacts::new(&self.store, &namespace.name, Priority::Warming);
-        let tops = load_tops(artifacts, &self.page_loader, &manifest.runs, &loaded).await?;
+        let tops = load_tops(self, artifacts, &manifest.runs, &loaded).await?;
         let run_states = manifest.runs.iter().zip(&tops).map(|(run, reserved)| RunState {
             top: reserved.top.clone(),
             info: run.info.clone(),

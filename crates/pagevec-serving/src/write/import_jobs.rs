@@ -180,6 +180,15 @@ pub(super) fn commit_client_import(
     Err(Error::new(ErrorCode::Conflict, format!("import {job_id} {problem}")))
 }
 
+/// Makes the build of an import start again from its parts, from `version` on.
+pub(super) fn discard_checkpoints(commit: &mut ImportCommit, version: u64) {
+    commit.recovery_version = version;
+    // Only a checkpoint exempts an additive import from the check of `Fail`.
+    if std::mem::take(&mut commit.is_additive) {
+        commit.conflict_policy = ConflictPolicy::Replace;
+    }
+}
+
 /// Restarts the builds of the committed imports, whose checkpoints can name missing objects or derive from discarded
 /// versions. Removes the imports that the recovery cannot keep, and returns their ids.
 pub(crate) fn recover_imports(head: &mut Head, recovery: ImportRecovery) -> Vec<u64> {
@@ -194,11 +203,7 @@ pub(crate) fn recover_imports(head: &mut Head, recovery: ImportRecovery) -> Vec<
         if is_discarded || recovery.removed_ids.contains(&job.id) {
             cancelled_ids.push(job.id);
         } else if let Some(commit) = &mut import.commit {
-            commit.recovery_version = head.version;
-            // Only a checkpoint exempts an additive import from the check of `Fail`.
-            if std::mem::take(&mut commit.is_additive) {
-                commit.conflict_policy = ConflictPolicy::Replace;
-            }
+            discard_checkpoints(commit, head.version);
         }
     }
     for &job_id in &cancelled_ids {

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::copy_jobs::CopyChange;
 use super::idempotency::Repetition;
 use super::import_jobs::{
-    ImportRequest, admit_import_schemas, commit_client_import, discard_import, find_uploading_import,
+    ImportRequest, admit_import_schemas, commit_client_import, discard_checkpoints, discard_import,
+    find_uploading_import,
 };
 use super::import_receipts::ImportContent;
 use super::log_uploader::UploadedWrite;
@@ -104,6 +105,10 @@ pub enum Control {
     },
     /// Gives an import that replaces no row [`ConflictPolicy::Fail`], so that writes can rely on the visible rows.
     MarkImportAdditive {
+        job_id: u64,
+    },
+    /// Discards the checkpoints of an import, of which one names a lost object.
+    RestartImport {
         job_id: u64,
     },
     /// Ends an import without a publication.
@@ -258,12 +263,16 @@ impl Control {
             Self::CommitImport { job_id, part_count, conflict_policy, .. } => {
                 commit_client_import(head, *job_id, *part_count, *conflict_policy, now_ms)?;
             }
-            Self::MarkImportAdditive { job_id } => {
+            Self::MarkImportAdditive { job_id } | Self::RestartImport { job_id } => {
                 let kind = head.jobs.iter_mut().find(|job| job.id == *job_id).map(|job| &mut job.kind);
                 let Some(JobKind::Import(ImportState { commit: Some(commit), .. })) = kind else {
                     return Err(create_missing_job_error(*job_id));
                 };
-                (commit.conflict_policy, commit.is_additive) = (ConflictPolicy::Fail, true);
+                if matches!(self, Self::RestartImport { .. }) {
+                    discard_checkpoints(commit, head.version);
+                } else {
+                    (commit.conflict_policy, commit.is_additive) = (ConflictPolicy::Fail, true);
+                }
             }
             Self::RefuseImport { job_id, refusal } => {
                 find_import(head, *job_id)?;

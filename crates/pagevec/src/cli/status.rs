@@ -18,7 +18,7 @@ pub struct StatusArguments {
     /// Print JSON instead of tables
     #[arg(long)]
     json: bool,
-    /// Exit with 1 if there is a warning, an alarm or an error
+    /// Also look for lost objects, and exit with 1 if there is a warning, an alarm or an error
     #[arg(long)]
     check: bool,
 }
@@ -33,10 +33,14 @@ struct Report {
 
 pub async fn run_status(arguments: StatusArguments) -> anyhow::Result<()> {
     let client = Client::new(&arguments.client)?;
-    let mut status: Status = client.get_json("/v1/status").await?;
+    // Releases up to 0.3.0 report no protocol version, and refuse the parameter.
+    let checks_objects =
+        arguments.check && client.get_json::<Status>("/v1/status?page_size=1").await?.protocol_version > 0;
+    let path = if checks_objects { "/v1/status?check_objects=true&cursor=" } else { "/v1/status?cursor=" };
+    let mut status: Status = client.get_json(path).await?;
     while let Some(cursor) = status.next_cursor {
         // A cursor is a namespace name, whose characters need no escaping.
-        let page: Status = client.get_json(&format!("/v1/status?cursor={cursor}")).await?;
+        let page: Status = client.get_json(&format!("{path}{cursor}")).await?;
         status.namespaces.extend(page.namespaces);
         status.failed_namespaces.extend(page.failed_namespaces);
         status.next_cursor = page.next_cursor;

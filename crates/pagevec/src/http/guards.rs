@@ -27,7 +27,8 @@ const EMPTY_BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Refuses URL parameters and a body that the route would ignore, such as `?dry_run=true` on a delete.
 pub async fn refuse_ignored_input(request: &mut Request) -> Result<(), ApiError> {
     let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
-    if !ROUTES_WITH_PARAMETERS.contains(&route) {
+    let is_backup_status = route == "/v1/namespaces/{namespace}/backup" && request.method() == Method::GET;
+    if !ROUTES_WITH_PARAMETERS.contains(&route) && !is_backup_status {
         let parameters = Query::<Vec<(String, String)>>::try_from_uri(request.uri())
             .map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
         if let Some((name, _)) = parameters.iter().find(|(name, _)| name != SDK_OVERLOAD_PARAMETER) {

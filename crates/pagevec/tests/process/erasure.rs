@@ -195,6 +195,12 @@ async fn mirror_in_a_directory_bucket_serves_queries_and_delays_a_purge_during_i
     let is_purged =
         async || !node.api.get_path("/v1/namespaces/docs/purge").await.body["finish_time"].is_null();
     assert!(!is_purged().await && !find_stored_rows(directory.path(), 31..32).is_empty());
+    wait_until("the status names the cause", async || {
+        let status = node.api.get_path("/v1/status").await.expect_success();
+        status["failed_namespaces"].to_string().contains("a purge waits, because the deletion of objects")
+    })
+    .await;
+    assert_eq!(node.api.get_path("/v1/namespaces/docs/purge").await.body["is_collection_failing"], true);
     mirror.configure(|settings| settings.denied_write_rate = 0.0);
     wait_until("the purge is complete", is_purged).await;
     assert!(find_stored_rows(directory.path(), 31..32).is_empty());

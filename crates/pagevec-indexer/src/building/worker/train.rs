@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pagevec_catalog::{ArtifactId, Region};
 use pagevec_cluster::Rpc;
-use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_error::Result;
 use pagevec_index::build::Splitter;
 use pagevec_index::{Basis, Metric};
 use pagevec_serving::Artifacts;
@@ -125,7 +125,7 @@ pub async fn refit_splitter(worker: Arc<Worker>, request: RefitSplitter) -> Resu
     let RefitSplitter { header, splitter_id, samples } = request;
     let (artifacts, mut centers) = (worker.open_artifacts(&header), BTreeMap::new());
     let splitter: Arc<Splitter> = match artifacts.read_sealed(splitter_id, 0).await {
-        Err(error) if is_object_lost(&error) => return Ok(None),
+        Err(error) if error.is_missing_or_corrupt() => return Ok(None),
         result => Arc::new(result?),
     };
     for (child, request @ SampleRequest { dimension, .. }) in samples {
@@ -204,23 +204,19 @@ async fn read_intact_vectors(
     dimension: usize,
 ) -> Result<Vec<f32>> {
     match reader.read_rows(artifacts, chunk.clone(), dimension).await {
-        Err(error) if is_object_lost(&error) => {}
+        Err(error) if error.is_missing_or_corrupt() => {}
         result => return Ok(result?.vectors),
     }
     let mut vectors = Vec::with_capacity(Size::from_sources(&chunk).row_count as usize * dimension);
     for source @ Source { encoding, .. } in chunk {
         match reader.read_rows(artifacts, vec![source], dimension).await {
-            Err(error) if encoding == Encoding::Records && is_object_lost(&error) => {
+            Err(error) if encoding == Encoding::Records && error.is_missing_or_corrupt() => {
                 tracing::warn!(%error, namespace = %artifacts.namespace, "a sample omits an unreadable object");
             }
             result => vectors.extend(result?.vectors),
         }
     }
     Ok(vectors)
-}
-
-fn is_object_lost(error: &Error) -> bool {
-    error.is_corrupt() || error.code == ErrorCode::VersionRetired
 }
 
 /// Returns at most `sample_count` vectors, evenly spaced over `chunks`.

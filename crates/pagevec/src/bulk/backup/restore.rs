@@ -15,6 +15,7 @@ use super::{PARALLEL_NAMESPACE_COUNT, SharedArguments, format_time, report_failu
 use crate::bulk::bucket::split_bucket_url;
 use crate::bulk::export::OutputDirectory;
 use crate::bulk::import::{ImportJob, Part};
+use crate::bulk::node_pool::has_status;
 use crate::bulk::node_pool::{NodePool, format_namespace_path};
 use crate::bulk::protocol::{ImportState, MAX_PART_BYTES};
 use crate::output::{eprint_line, print_line};
@@ -174,6 +175,16 @@ impl NamespaceRestore<'_> {
                     "the cluster has lost the snapshots {names:?}, and a restore cannot add them to an existing \
                      namespace: restore it into another cluster, or back it up, delete it and pass --undo-deletion"
                 );
+                let path = format!("{}/backup?check_objects=true", self.path);
+                match self.pool.get_json::<BackupStatus>(&path).await {
+                    Err(error) if has_status(&error, 409) => {
+                        return Err(error.context(
+                            "the namespace exists, but has lost rows. Put its objects back, or restore it into \
+                             another cluster. Deleting it for --undo-deletion discards its writes since the backup",
+                        ));
+                    }
+                    result => drop(result?),
+                }
                 return Ok(format!("the cluster has a successor of its {}", self.record.describe_content()));
             }
             Some(HistoryRelation::Deleted) if !undoes_deletion => {

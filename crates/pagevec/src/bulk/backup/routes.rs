@@ -1,10 +1,11 @@
 //! The routes that `pagevec backup` and `pagevec restore` need besides those of exports and imports.
 
 use axum::Json;
-use axum::extract::{FromRequestParts, Path, Request, State};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{FromRequestParts, Path, Query, Request, State};
 use axum::http::request::Parts;
 use axum::response::Response;
-use pagevec_node::{BackupMark, BackupStatus, Scope, VersionMetadata};
+use pagevec_node::{BackupMark, BackupStatus, Error, ErrorCode, Scope, VersionMetadata};
 use serde::{Deserialize, Serialize};
 
 use crate::bulk::routes::{JobPath, parse_job_path};
@@ -41,10 +42,25 @@ impl FromRequestParts<ApiState> for ImportAccess {
     }
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BackupStatusParameters {
+    #[serde(default)]
+    check_objects: bool,
+}
+
 async fn get_backup_status(
     State(state): State<ApiState>,
     Authorized(scope): Authorized,
+    parameters: Result<Query<BackupStatusParameters>, QueryRejection>,
 ) -> Result<Json<BackupStatus>, ApiError> {
+    if parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?.check_objects {
+        // Clients repeat a request after `corrupt_data`.
+        state.node.check_row_objects(&scope).await.map_err(|error| match error.is_corrupt() {
+            true => Error::new(ErrorCode::Conflict, error.message),
+            false => error,
+        })?;
+    }
     Ok(Json(state.node.get_retention_service().get_backup_status(scope.get_namespace()).await?))
 }
 

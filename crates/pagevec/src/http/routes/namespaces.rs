@@ -24,9 +24,9 @@ const DEFAULT_PAGE_SIZE: i64 = 100;
 #[serde(deny_unknown_fields)]
 pub struct PageParameters {
     #[serde(default)]
-    prefix: String,
-    cursor: Option<String>,
-    page_size: Option<i64>,
+    pub prefix: String,
+    pub cursor: Option<String>,
+    pub page_size: Option<i64>,
 }
 
 /// Returns one page of the namespaces that `principal` covers.

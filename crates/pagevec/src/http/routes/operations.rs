@@ -7,6 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::StreamExt;
 use pagevec_node::{Error, ErrorCode, NamespaceDescription, NamespaceHealth, Scope};
+use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
 
 use super::namespaces::{PageParameters, list_covered_namespaces, widen_recall};
@@ -44,22 +45,40 @@ pub async fn list_nodes(State(state): State<ApiState>) -> Json<NodeList> {
     Json(NodeList { nodes: state.node.collect_node_health().await })
 }
 
+/// The fields of [`PageParameters`], which `deny_unknown_fields` prevents from being flattened, and one more.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StatusParameters {
+    #[serde(default)]
+    prefix: String,
+    cursor: Option<String>,
+    page_size: Option<i64>,
+    #[serde(default)]
+    check_objects: bool,
+}
+
 pub async fn get_status(
     State(state): State<ApiState>,
     Authenticated(principal): Authenticated,
-    parameters: Result<Query<PageParameters>, QueryRejection>,
+    parameters: Result<Query<StatusParameters>, QueryRejection>,
 ) -> Result<Json<Status>, ApiError> {
     let node = &state.node;
+    let check_objects = parameters.as_ref().is_ok_and(|parameters| parameters.check_objects);
+    let parameters = parameters.map(|Query(StatusParameters { prefix, cursor, page_size, .. })| {
+        Query(PageParameters { prefix, cursor, page_size })
+    });
     let page = list_covered_namespaces(node, &principal, parameters).await?;
     let principal_name = principal.get_name();
     let mut descriptions = futures::stream::iter(page.names)
         .map(|name| async move {
             let scope = Scope::new(principal_name, &name);
             let describe = async {
-                Ok::<_, Error>((
-                    node.describe_namespace(&scope).await?,
-                    node.get_namespace_health(&scope).await?,
-                ))
+                let description = node.describe_namespace(&scope).await?;
+                let health = node.get_namespace_health(&scope).await?;
+                if check_objects {
+                    node.check_objects(&scope).await?;
+                }
+                Ok::<_, Error>((description, health))
             };
             (describe.await, name)
         })
@@ -91,6 +110,10 @@ pub async fn get_status(
                 "a purge waits until these nodes, which are paused or superseded, have stopped writing: {}",
                 foreign_writers.join(", ")
             )
+        } else if work.is_purge_pending && work.has_collection_failure {
+            "a purge waits, because the deletion of objects in the bucket or in a record mirror fails. The indexer logs \
+             the cause"
+                .to_owned()
         } else if work.is_purge_blocked && !namespaces.iter().any(|namespace| namespace.id == name) {
             format!("the namespace does not exist, but {BLOCKED_PURGE_MESSAGE}")
         } else {

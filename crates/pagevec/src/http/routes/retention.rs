@@ -173,5 +173,7 @@ pub async fn get_purge_status(
     description["blocking_nodes"] = json!(blocking_nodes);
     description["phase"] = json!(progress.map(|progress| progress.phase));
     description["remaining_rows"] = json!(progress.and_then(|progress| progress.remaining_row_count));
+    let has_collection_failure = state.node.get_cached_head(&scope)?.collection_failure_ms.is_some();
+    description["is_collection_failing"] = json!(is_pending && has_collection_failure);
     Ok(Json(description))
 }

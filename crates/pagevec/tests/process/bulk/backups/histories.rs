@@ -74,6 +74,25 @@ async fn a_restore_that_a_deletion_has_abandoned_fails() {
 }
 
 #[tokio::test]
+async fn a_restore_does_not_skip_a_namespace_that_lacks_an_object() {
+    let (source, directory) = (Deployment::start_query_node(start_store()).await, create_directory());
+    source.write_rows("docs", json!({"upsert_rows": create_secret_rows(0..10)})).await;
+    run_backup(&source, &directory).await;
+    expect_success(&mut source.create_command("restore", &directory)).await;
+    let expected = source.read_content().await;
+    let mut objects = read_objects(&source.store).await;
+    objects.retain(|_, content| memchr::memmem::find(content, SECRET.as_bytes()).is_some());
+    open_bucket(&source.store).delete(objects.into_keys().collect()).await.unwrap();
+    let message = expect_failure(&mut source.create_command("restore", &directory)).await;
+    assert!(message.contains("has lost rows") && message.contains("the bucket lacks 1 of"), "{message}");
+
+    source.delete_namespace("docs").await;
+    let _indexer = Node::start(&source.store, &["--role", "indexer"]).await;
+    expect_success(source.create_command("restore", &directory).args(UNDO_FLAGS)).await;
+    assert!(source.read_content().await == expected);
+}
+
+#[tokio::test]
 async fn a_deletion_is_undone_although_its_snapshot_lacks_an_object() {
     let (source, directory) = (Deployment::start_query_node(start_store()).await, create_directory());
     source.node.api.upsert_row("docs", 1).await.expect_success();
