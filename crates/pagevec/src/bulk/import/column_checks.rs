@@ -7,8 +7,9 @@ use anyhow::bail;
 use pagevec_index::{Attributes, ScalarType, Schema, SchemaUpdate, Value};
 use regex::Regex;
 
-use super::ambiguous_numbers::is_placeholder;
+use super::ambiguous_numbers::{find_ambiguous_cell, is_placeholder};
 use super::datetime_format::{is_zero_date, parse_formatted_datetime};
+use super::list_cells::{find_ambiguous_list, is_empty_cell};
 use super::text_types::parse_literal;
 use super::types::TypeOptions;
 use crate::bulk::formats::{Chunk, ColumnNames, get_excerpt, normalize_name};
@@ -174,27 +175,32 @@ fn check_new_names<'a>(
     Ok(new_names)
 }
 
-/// Fails if the placeholders of earlier chunks have made the attribute `name` a string, and `chunk` has its numbers.
+/// Fails if the placeholders of earlier chunks have made the attribute `name` a string, and `chunk` has its numbers or lists.
 fn check_placeholder_type(chunk: &Chunk, name: &str, counts: &mut TextCounts) -> anyhow::Result<()> {
     if !counts.has_only_placeholders {
         return Ok(());
     }
     let values =
         chunk.rows.attributes.iter().enumerate().filter_map(|(index, row)| Some((index, row.get(name)?)));
-    let mut first_literal = None;
+    let (mut row_indexes, mut texts) = (Vec::new(), Vec::new());
     for (index, value) in values {
         match value {
-            Value::Text(text) if text.trim().is_empty() || is_placeholder(text.trim()) => {}
-            Value::Text(text) if chunk.is_untyped && parse_literal(text.trim()).is_some() => {
-                first_literal.get_or_insert((index, text));
+            Value::Text(text) if is_empty_cell(text.trim()) => {}
+            Value::Text(text) if chunk.is_untyped => {
+                row_indexes.push(index);
+                texts.push(text.trim());
             }
-            _ => {
-                counts.has_only_placeholders = false;
-                return Ok(());
-            }
+            _ => counts.has_only_placeholders = false,
         }
     }
-    let Some((index, text)) = first_literal else { return Ok(()) };
+    if texts.is_empty() {
+        return Ok(());
+    }
+    counts.has_only_placeholders = false;
+    let first_literal = texts.iter().all(|text| parse_literal(text).is_some()).then_some(0);
+    let cell_index = first_literal.or_else(|| Some(find_ambiguous_cell(&texts)?.0));
+    let Some(cell_index) = cell_index.or_else(|| find_ambiguous_list(&texts)) else { return Ok(()) };
+    let (index, text) = (row_indexes[cell_index], texts[cell_index]);
     bail!(
         "{}: column {name:?} has placeholders such as NULL beside values such as {:?}, which would all be strings; leave \
          missing values empty, or declare the type, as in --schema '{{{name:?}: \"string\"}}'",

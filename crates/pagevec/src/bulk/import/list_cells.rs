@@ -18,9 +18,9 @@ static PYTHON_ELEMENT: LazyLock<Regex> = LazyLock::new(|| compile_pattern(PYTHON
 /// NumPy writes no commas.
 static PYTHON_LIST: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(&format!(r"^\[({PYTHON_STRING})(,?\s+({PYTHON_STRING}))*\]$")));
-/// The notations of DuckDB, and of PostgreSQL and Python's sets. A colon after the first element indicates an object.
+/// The notations of DuckDB, and of PostgreSQL and Python's sets and tuples. A colon after the first element indicates an object.
 static BRACKETED_LIST: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern(r#"(?s)^(\[([^\[\]]*|['"\[].*)\]|\{(("[^"]*"|'[^']*'|[^"'{},:]*)(,.*)?)\})$"#)
+    compile_pattern(r#"(?s)^(\[([^\[\]]*|['"\[].*)\]|\{(("[^"]*"|'[^']*'|[^"'{},:]*)(,.*)?)\}|\('.*',?\))$"#)
 });
 static BRACED_GUID: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"^\{[[:xdigit:]-]{32,36}\}$"));
 
@@ -30,9 +30,17 @@ pub fn parse_python_list(text: &str) -> Option<Value> {
     PYTHON_LIST.is_match(text).then(|| Value::Array(elements.collect()))
 }
 
-/// Returns the index of a list that is not empty, if all `texts` are lists or placeholders. Such a column can be text too.
+/// Returns whether `text` is a placeholder or an empty list, and so does not show the type of its column.
+pub fn is_empty_cell(text: &str) -> bool {
+    ["", "{}", "[]", "()", "set()"].contains(&text) || is_placeholder(text)
+}
+
+/// Returns the index of a list, if all `texts` that are not empty are lists, or half are and one has several elements.
+/// Such a column can be text too.
 pub fn find_ambiguous_list(texts: &[&str]) -> Option<usize> {
     let is_list = |text: &str| BRACKETED_LIST.is_match(text) && !BRACED_GUID.is_match(text);
-    let has_only_lists = texts.iter().all(|text| is_list(text) || is_placeholder(text));
-    has_only_lists.then(|| texts.iter().position(|text| text.len() > "[]".len() && is_list(text))).flatten()
+    let cells = texts.iter().enumerate().filter(|(_, text)| !is_empty_cell(text));
+    let (lists, others): (Vec<_>, Vec<_>) = cells.partition(|(_, text)| is_list(text));
+    let list = lists.iter().find(|(_, text)| others.is_empty() || text.contains(','))?;
+    (lists.len() >= others.len()).then_some(list.0)
 }

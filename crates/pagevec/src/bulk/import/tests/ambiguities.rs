@@ -172,6 +172,10 @@ async fn a_list_in_a_csv_cell_becomes_an_array_or_is_refused() {
         assert_refused(&files, "", r#"column "a" looks like lists"#).await;
         assert_eq!(read_one_chunk(&files, json!({"a": "string"})).await.unwrap()[0]["a"], cell);
     }
+    for cells in [["{}", "{a,b}"], ["{'a', 'b'}", "set()"], ["{a,b}", "{matter:12,b}"], ["('a', 'b')", "()"]]
+    {
+        assert_refused(&[create_column_file(&cells)], "", r#"column "a""#).await;
+    }
     for cell in ["{3F2504E0-4F89-11D3-9A0C-0305E82C3301}", "{'a': 1, 'b': 2}", "[EXT] Re: [draft]", "{}"] {
         assert_rows(&[create_column_file(&[cell])], "", json!([{"id": 0, "a": cell}])).await;
     }
@@ -182,7 +186,7 @@ async fn placeholders_in_the_first_file_do_not_make_numbers_strings() {
     let create_files = |cell: &str| {
         [create_column_file(&["NULL"]), create_file("b.csv", &format!("vector,a\n[1],{cell}\n"))]
     };
-    for cell in ["9", "true"] {
+    for cell in ["9", "true", r#""1,200""#, r#""{a,b}""#] {
         assert_refused(&create_files(cell), "", "has placeholders such as NULL").await;
     }
     assert_rows(&create_files("007"), "", json!([{"id": 0, "a": "NULL"}, {"id": 1, "a": "007"}])).await;
