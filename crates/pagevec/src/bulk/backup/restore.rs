@@ -163,7 +163,7 @@ impl NamespaceRestore<'_> {
         let (origin_time_ms, backup_version) = (self.record.history.origin_time_ms, self.record.version);
         let status: BackupStatus = self.pool.get_json(&format!("{}/backup", self.path)).await?;
         match status.restore.is_none().then(|| self.record.compare_history(&status)) {
-            Some(HistoryRelation::Successor) => {
+            Some(relation @ (HistoryRelation::Successor | HistoryRelation::RolledBack)) => {
                 let copies = status
                     .history
                     .lost_snapshots
@@ -185,7 +185,16 @@ impl NamespaceRestore<'_> {
                     }
                     result => drop(result?),
                 }
-                return Ok(format!("the cluster has a successor of its {}", self.record.describe_content()));
+                let content = self.record.describe_content();
+                if relation == HistoryRelation::Successor {
+                    return Ok(format!("the cluster has a successor of its {content}"));
+                }
+                let reason = format!(
+                    "the restore of a snapshot has returned it to a version before the backup; to undo that, delete it \
+                     and pass --undo-deletion, before the next backup replaces the {content}"
+                );
+                ensure!(!undoes_deletion, reason);
+                return Ok(format!("skipped, because {reason}"));
             }
             Some(HistoryRelation::Deleted) if !undoes_deletion => {
                 return Ok(
@@ -197,15 +206,6 @@ impl NamespaceRestore<'_> {
                  namespace: delete that and pass --undo-deletion, before the next backup replaces the {}",
                 self.record.describe_content()
             ),
-            Some(HistoryRelation::RolledBack) => {
-                let reason = format!(
-                    "the restore of a snapshot has returned it to a version before the backup; to undo that, delete it \
-                     and pass --undo-deletion, before the next backup replaces the {}",
-                    self.record.describe_content()
-                );
-                ensure!(!undoes_deletion, reason);
-                return Ok(format!("skipped, because {reason}"));
-            }
             _ => {}
         }
         let backup_checksum = xxh3_64(&seal("", self.record));
