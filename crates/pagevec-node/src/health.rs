@@ -207,7 +207,8 @@ impl Node {
     pub async fn check_objects(&self, scope: &Scope) -> Result<()> {
         let namespace = self.serving.namespaces.open(scope.get_namespace())?;
         self.serving.metadata_service.check_objects(&namespace, RequiredObjects::All).await?;
-        let Some(leader) = find_job_holder(&self.cluster, &namespace.get_newest_head()) else {
+        let Some(leader) = find_job_holder(&self.cluster, &namespace.name, &namespace.get_newest_head())
+        else {
             return Ok(());
         };
         let request = GetReadFailure { namespace: namespace.name.clone() };

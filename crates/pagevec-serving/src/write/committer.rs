@@ -216,7 +216,7 @@ impl Committer {
             sort_requests(waiting);
             if waiting.front().is_some_and(|pending| !pending.is_control())
                 && paced_version != Some(stored.head.version)
-                && let Some(delay) = self.find_pacing_delay(&stored.head)
+                && let Some(delay) = self.find_pacing_delay(&namespace.name, &stored.head)
             {
                 (paced_version, known) = (Some(stored.head.version), Some(stored));
                 tokio::time::sleep(delay).await;
@@ -247,11 +247,11 @@ impl Committer {
 
     /// Returns how long the next writes wait for further ones, so that the log has entries left when a long flush ends.
     /// Without a responsive leader, that would only postpone their refusal.
-    fn find_pacing_delay(&self, head: &Head) -> Option<Duration> {
+    fn find_pacing_delay(&self, name: &str, head: &Head) -> Option<Duration> {
         let max_count = self.limits.max_log_entry_count;
         let excess_count =
             head.log.len().checked_sub(max_count / 2).filter(|_| head.log.len() < max_count)?;
-        find_job_holder(&self.cluster, head)
+        find_job_holder(&self.cluster, name, head)
             .filter(|leader| self.cluster.get_health(leader) == Health::Responsive)?;
         let age_ms = self.environment.get_unix_time_ms().saturating_sub(head.log.last()?.time_ms);
         (PACING_DELAY_PER_ENTRY * excess_count as u32).checked_sub(Duration::from_millis(age_ms))
