@@ -3,7 +3,50 @@
 ## The questions
 
 Does the archive's size meet its targets, through publications and lost nodes? What do filters, short queries and a bulk load cost there? Does one partitioning pass with
-eight million sections work? No single machine holds the rows. [docs/scale.md](../docs/scale.md) has the results; this file has the sizing, the causes and the mistakes.
+eight million sections work? No single machine holds the rows. [full-size-run.md](full-size-run.md) has a later run.
+
+## Results
+
+| Condition | Value |
+|---|---|
+| Data | 4,000,000,000 generated rows of 768 dimensions with a `matter` and a `date`, in 3,462 runs. Exact ground truth for 600 held-out queries, and 100 for each other class |
+| Settings | Defaults, the `brief` store profile, no partition key and no record mirror. 2.56 TB of `--memory`, which held two replicas of 2-bit codes. The processes used 2.17 TB |
+| Build | `cargo build --release` of commit `9c19f59f`, which predates uploaded log objects, overlapping flushes, the bounded routing of short queries and the pacing of second replicas |
+| Machines | **132 query nodes** of 6 cores and 24 GiB in three zones, which were also the test store, and two indexers of 8 cores. Other tenants took 1 to 4% of the CPU time, and up to 47% on one host |
+| Network | A user-space tunnel |
+| Load | Open loop. Clients send to every node in turn and never retry. Requests to killed nodes are not counted |
+
+Single runs. The history checker found no violation in any, and a lookup of all 850,714 ids written up to the end of the bulk load found none either.
+
+| At 2,000 queries/s | Steady, with 12 publications | Losing a node, then the committer | Bulk load | Losing a zone of 44 nodes | A matter with 0.1% of the rows |
+|---|---|---|---|---|---|
+| Traffic, and seconds | Zipf, 180 | Zipf, 80 | Zipf, 75 | Zipf, 40 | Uniform, 20 |
+| Written rows/s | 350 | 350 | 7,000 | 350 | 0 |
+| p50 / p99, ms | **120 / 287** | 119 / **301** | 129 / **377** | 144 / **603** | 155 / **471** |
+| Failed queries | 0 | 0 | 1 | 0.13% | 0.17% |
+| Recall@10 | 0.978 | 0.978 | 0.978 | 0.976 | 0.974 |
+| Store reads per query | 8.1 | 8.1 | 8.2 | 9.7 | 12.4 |
+| Thousand codes per query | 368 | 368 | 492 | 366 | 2,374 |
+| CPU of all nodes per query, ms | 44 | 44 | 56 | 57 | 145 |
+| Write p50 / p99, ms | 315 / 526 | 325 / 1,007 | 668 / 1,723 | 347 / 761 | |
+
+No live node refused a write. The surviving nodes of the zone's loss received 1,343 queries/s. Of 10,000 offered queries/s for ten seconds, 8,900 succeeded and the rest got 429.
+
+Each class of queries ran for five seconds at 150 queries/s, without a failure. At that rate the CPU time and the reads include much of the nodes' idle work, and the first classes overlapped the loading of two restarted nodes.
+
+| Class, and matching rows | Recall@10 | p99, ms | Store reads | Thousand codes | Segments searched | CPU, ms |
+|---|---|---|---|---|---|---|
+| No filter | 0.978 | 212 | 9.3 | 365 | 91 | 62 |
+| Short queries | 0.995 | **630** | 17.5 | 3,488 | 877 | 321 |
+| 80 matters, 50% | 0.980 | 252 | 11.4 | 481 | 98 | 188 |
+| Dates, 10% | 0.981 | 237 | 11.8 | 969 | 111 | 159 |
+| One matter, 1% | 0.969 | 226 | 13.0 | 1,888 | 142 | 151 |
+| One matter, 0.1% | 0.974 | 279 | 13.7 | 2,307 | 196 | 173 |
+| Dates, 0.1% | 0.979 | 276 | 13.4 | 1,562 | 188 | 152 |
+| Ids, 0.1% | 0.979 | 246 | 13.4 | 1,580 | 187 | 150 |
+| One matter, 0.01% | 0.985 | 266 | 13.9 | 1,705 | 510 | 209 |
+| A matter and dates, 0.0001% | 0.995 | 275 | 17.2 | 137 | 1,854 | 307 |
+| Ids, 0.0001% | 0.995 | 238 | 13.9 | 105 | 1,140 | 203 |
 
 ## Sizing
 

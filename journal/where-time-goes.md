@@ -1,7 +1,36 @@
 # Where the time goes
 
-Three sizes, each with 768 dimensions, the `brief` store and 640 bytes of memory per row. The two fleets ran earlier builds, once each, on shared hosts.
-Nothing larger than 16 million rows has run on the present code.
+All indexes have 768 dimensions, the `brief` store and 640 bytes of memory per row.
+
+## Four billion rows on 91 nodes
+
+[One run](full-size-run.md) of `c9056e56`, on hosts with 14 to 23% steal time. **The limit** of a plain search is one round of reads: about 80 ms at the median and 90 at p99.
+
+| Plain search, ms | Steady: mean | Mean of the slowest 1% | During the deletion: mean | Slowest 1% | The query is |
+|---|---|---|---|---|---|
+| **p50 / p99; p99 over the limit** | **176 / 1,368; 15** | | **161 / 690; 7.7** | | |
+| Queue | 6 | 55 | 5 | 69 | Waiting for a CPU |
+| Coordinator's search | 13 | 34 | 13 | 48 | Computing |
+| Subqueries, 16 calls | 56 | 243 | 54 | 331 | Waiting for owners, whose cores are stolen |
+| Store reads | 136 | 1,245 | 106 | 407 | Waiting for the store, on the same hosts |
+| Client's network | 16 | 76 | | | Sending |
+
+The query hosts were 24% busy, half of it in the nodes, and lost 20% to steal. One node's profile had 21% of its samples in the kernel, and 18% in the two kernels that scan codes.
+Two of 91 coordinators had 28% of the slowest 1% in the steady load, and 39% during the deletion.
+
+**The limit** of the import is the indexers' 265 core-hours on their 784 cores, or 20 minutes. It took 52.
+
+| Phase | Half done, s | 90% | Last | Machine time until then | The last were last because |
+|---|---|---|---|---|---|
+| Upload, by hosts | 481 | 489 | 505 | 89% busy, mostly in the generator; 8% idle | No tail |
+| Partitioning, by rows | 671 | 754 | 792 | 31% indexers, 24% store, 38% idle, 6% stolen | Three steps were overdue and repeated |
+| Builds, by rows | 1,757 | 2,410 | 2,696 | 62% indexers, 11% store, 17% idle, 8% stolen | The last 1% took 129 s. Of the four hosts that were still building, two had over 60% steal time, and no repetition won |
+| Loading, by nodes | Under 3,000 | Over 3,000 | About 3,070 | 14% busy, 77% idle, 10% stolen | Nodes load about 100 MB/s, for an unknown reason. Stolen hosts loaded 35 to 70 |
+| Recall check | | | 3,143 | 6% busy | Not examined |
+
+## Earlier and smaller runs
+
+The two fleets ran earlier builds, once each, on shared hosts.
 
 | Name | Rows, runs | Query nodes | Load | Build |
 |---|---|---|---|---|
@@ -81,6 +110,6 @@ The router's gains need thousands of runs. In [its model](router-cpu.md), the co
 | | An unfiltered task is within twice its memory roofline | [segment-task-cpu.md](segment-task-cpu.md#roofline) |
 | | 40% of the samples are in thousands of cold functions, none much above 1% | [query-overhead.md](query-overhead.md#what-remains) |
 | p99 300 ms while 40 nodes stall | A hedge costs 3.6 calls, so more hedges add more load than they save. An ordered backlog helped, but delayed refusals | [stalled-machines.md](stalled-machines.md): 269 to 357 ms, and refusals on one seed |
-| p99 180 ms at 4B | The slowest reads alone took 151 ms on hosts that were also the store | The first table. Not measured again |
+| p99 180 ms at 4B | The slowest reads alone took 151 ms on hosts that were also the store | The tables above |
 
 The production build was not measured on a fleet.
