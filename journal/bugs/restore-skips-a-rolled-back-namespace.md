@@ -8,6 +8,6 @@
 
 **Fix.** The node sends those versions, and the comparison has the result `RolledBack`. Like a deletion, a rollback is deliberate: a plain restore names it and continues, one with `--undo-deletion` fails with the remedy, and backups continue.
 
-**Cost.** None.
+**Cost.** None. The model of `each_pair_of_operations_after_a_backup_with_a_snapshot_matches_the_model` had required the false success, and now requires the failure.
 
 **Test.** `a_restore_fails_for_a_namespace_that_a_snapshot_has_rolled_back`.

@@ -163,7 +163,10 @@ impl Case {
         command.args(["--namespace", &self.name]).args(undoes_deletion.then_some("--undo-deletion"));
         let output = command.output().await.unwrap();
         let State { follows_backup, was_deleted, .. } = self.state;
-        let must_succeed = match self.state.content {
+        // The snapshot precedes the last write before the backup, so its restore has undone a row of that backup.
+        let fails_to_undo_rollback = undoes_deletion && self.operations[0] == RestoreSnapshot;
+        let must_succeed = match &self.state.content {
+            Some(Content { snapshot: Some(_), .. }) if fails_to_undo_rollback => false,
             Some(_) => follows_backup && !was_deleted,
             None => follows_backup || undoes_deletion,
         };
