@@ -16,8 +16,9 @@ def test_status_check_fails_while_a_run_is_lost(cluster):
     wait_until("a search succeeds", lambda: node.send_search(vectors[0]).status == 200)
     wait_until("the status is healthy", is_status_healthy)
     listing = cluster.store.retry_request("GET", "/pagevec?list-type=2").decode()
-    for key, size in re.findall(r"<Key>(.*?)</Key>.*?<Size>(\d+)</Size>", listing, re.DOTALL):
-        if int(size) >= vectors.nbytes:
+    parts = re.findall(r"<Key>([^<]*/([0-9a-f]+)-\d+)</Key>.*?<Size>(\d+)</Size>", listing, re.DOTALL)
+    for key, artifact_id, _ in parts:
+        if sum(int(size) for _, other_id, size in parts if other_id == artifact_id) >= vectors.nbytes:
             cluster.store.retry_request("DELETE", f"/pagevec/{key}")
     assert any(node.send_search(vector).body.get("code") == "corrupt_data" for vector in vectors[:20]), (
         listing
