@@ -20,10 +20,13 @@ with 100. One of an earlier format fails all of them, until it expires after an 
 After the loss, only the head could tell the delayed first attempt from a new write. An exact list takes 8 bytes for each of up to a million retries, in an object of at most 256 KiB
 that every query reads. Any smaller summary has false positives, or else lets that attempt restore a deleted row. And no new key could be accepted without all archives of keys.
 
-So each archive is now stored twice, under different prefixes, and a missing or damaged part 0 is replaced by part 1. That needs no stored field. The first attempt had rejected this, because
+So each archive with keys or retries is now stored twice, under different prefixes, and a missing or damaged part 0 is replaced by part 1. That needs no stored field. The first attempt had rejected this, because
 the loss of a run is not survived either. But that fails only the requests for its rows, and an archive fails unrelated ones.
 
-The cost is one more concurrent PUT per archive, which is one or two per 256 requests. Nothing restores the lost replica, since it expires within an hour. The loss of both still has the old effect.
+Storing all archives twice exceeded the space bound of `concurrent_single_row_writers_all_succeed_in_bounded_space`. So the others have one object, whose loss still fails
+marked retries without a key, and a first attempt whose retry is in an earlier archive.
+
+The cost is one more concurrent PUT per such archive, which is one or two per 256 requests. Nothing restores the lost replica, since it expires within an hour. The loss of both still has the old effect.
 
 ## Test
 

@@ -179,7 +179,7 @@ impl IdempotencyArchive {
     /// have stored only part 0.
     pub const PART_COUNT: u32 = 2;
 
-    /// Stores `records` in all parts.
+    /// Stores `records` in all parts, or only in part 0 if they have neither keys nor retries, as most archives do.
     pub async fn put_records(
         &self,
         store: &Store,
@@ -190,7 +190,9 @@ impl IdempotencyArchive {
             let key = format_part_key(namespace, self.id, part);
             store.put(&key, seal(&key, &records), Priority::Head).await
         };
-        try_join_all((0..Self::PART_COUNT).map(put_part)).await.map(drop)
+        let part_count =
+            if self.may_hold_records(true) || self.retry_version > 0 { Self::PART_COUNT } else { 1 };
+        try_join_all((0..part_count).map(put_part)).await.map(drop)
     }
 
     /// Returns the records of the first part that is neither missing nor damaged, or else the error of part 0.
