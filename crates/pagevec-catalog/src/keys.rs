@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub type ArtifactId = u128;
 
 /// Number of key prefixes that all namespaces and versions share. It is part of the stored format.
-pub const PREFIX_COUNT: u64 = 32;
+pub(crate) const PREFIX_COUNT: u64 = 32;
 /// Follows the key of every artifact.
 pub(crate) const ARTIFACT_KEY_END: &str = "20";
 pub(crate) const HEAD_DIRECTORY: &str = "heads";

@@ -64,7 +64,7 @@ pub use idempotency::{IdempotencyArchive, IdempotencyRecord, InlineRecords, Writ
 pub use import_receipts::{ImportReceipt, ImportReceipts, ReceiptArchive, RepeatableImport};
 pub use import_refusal::ImportRefusal;
 pub use keys::{
-    ArtifactId, PREFIX_COUNT, format_head_copy_key, format_head_key, format_part_key, get_epoch, get_nonce,
+    ArtifactId, format_head_copy_key, format_head_key, format_part_key, get_epoch, get_nonce,
     make_artifact_id, parse_artifact_id, parse_head_key,
 };
 pub use log_entry::LogEntry;

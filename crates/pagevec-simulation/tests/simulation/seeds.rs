@@ -9,7 +9,7 @@ use pagevec_simulation::{
 const SEED_COUNT: u64 = 450;
 const TEXT_SEED_COUNT: u64 = 24;
 const PROMOTION_SEED_COUNT: u64 = 12;
-const RESTORE_SEED_COUNT: u64 = 24;
+const RESTORE_SEED_COUNT: u64 = 72;
 
 /// Runs the seeds `0..seed_count` on all cores.
 fn map_seeds<T: Send>(seed_count: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {

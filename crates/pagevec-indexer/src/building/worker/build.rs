@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use pagevec_catalog::PREFIX_COUNT;
 use pagevec_cluster::Rpc;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
@@ -43,11 +42,7 @@ impl Rpc for BuildRun {
 pub async fn build_run(worker: Arc<Worker>, request: BuildRun) -> Result<Option<BuiltRun>> {
     let BuildRun { header, sources, dimension, metric, mut options, validation_queries } = request;
     options.buffer_bytes = worker.budget.get_transfer_bytes() as usize;
-    let size = Size::from_sources(&sources);
-    let output_bytes = size.byte_count * (1 + options.layout.copy_count as u64);
-    // Each part is under one key prefix, and the store limits the reads of a prefix.
-    options.spread_over_parts(output_bytes, PREFIX_COUNT);
-    let part_bytes = options.get_part_bytes() as u64;
+    let (size, part_bytes) = (Size::from_sources(&sources), options.get_part_bytes() as u64);
     let build_bytes = size.estimate_build_bytes(dimension, estimate_text_build_factor(&options.text_indexes));
     let max_build_bytes = worker.budget.get_build_bytes();
     // This node joined after the step was sized. Another one takes it, or the next attempt of the job divides it.
@@ -57,6 +52,7 @@ pub async fn build_run(worker: Arc<Worker>, request: BuildRun) -> Result<Option<
         return Err(Error::new(ErrorCode::Overloaded, message));
     }
     // Reading, building and writing follow each other. Parts are encoded while others are uploaded.
+    let output_bytes = size.byte_count * (1 + options.layout.copy_count as u64);
     let write_bytes = output_bytes.min(2 * options.buffer_bytes as u64);
     let transfer_bytes = worker.reader.estimate_read_bytes(&sources).max(write_bytes);
     let byte_count = build_bytes.max(size.byte_count + transfer_bytes);
