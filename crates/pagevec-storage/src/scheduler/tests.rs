@@ -263,7 +263,8 @@ async fn measure_priority_latencies(burst_read_count: usize) -> Vec<Duration> {
         sleep(Duration::from_millis(2900)).await;
         join_all((0..burst_read_count).map(|_| fleet.read(0, 0, Priority::Query))).await
     };
-    let latencies = join_all(Priority::ALL.map(measure_latency));
+    let priorities = [Priority::Head, Priority::Query, Priority::Warming, Priority::Background];
+    let latencies = join_all(priorities.map(measure_latency));
     tokio::join!(fleet.offer_load("priorities", 20, 1), burst, latencies).2
 }
 
