@@ -9,7 +9,7 @@ A leading indexer that was paused for most of the time blocked the flushes of it
 
 **Fix.** A node is *starved* if its timers are 20 ms late on average in two successive seconds, it uses under half of the time of its cores, and most of three peers have a third of that delay.
 It tells every member. It then ranks last in elections, its terms are taken over, and its steps are repeated elsewhere. After a second such check it fails `/readyz`, unless the starved query nodes outnumber the healthy ones.
-A check starts only after a standing queue, or a heartbeat timer that is later than the work of the node explains. A fixed 20 ms missed too many heartbeats.
+A check starts only after a standing queue, or a heartbeat timer that is later than the work of the node explains. On one seed, three heartbeats in a row expired within the tenth of the time in which the node ran, so an idle node also observes a second timer. Detection remains probabilistic.
 
 | Option | Why not |
 |---|---|

@@ -24,6 +24,7 @@ const PEER_DELAY_FACTOR: u32 = 3;
 const MAX_STARVED_UTILIZATION: f64 = 0.5;
 /// The timers of an idle node can be this late, because of their resolution.
 const MAX_IDLE_DELAY: Duration = Duration::from_millis(3);
+const MAX_IDLE_UTILIZATION: f64 = 0.01;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -151,18 +152,33 @@ impl Cluster {
         let measurement = self.measure_timers(duration, duration).await;
         let has_queue = self.starvation.is_check_requested.swap(false, Ordering::Relaxed)
             && measurement.utilization < MAX_STARVED_UTILIZATION;
-        if (measurement.has_unexplained_delay() || has_queue || self.is_node_starved(self.local_id))
-            && let Ok(guard) = self.starvation.check_lock.clone().try_lock_owned()
-        {
-            let cluster = self.clone();
-            self.spawn(async move {
-                if cluster.measure_starvation().await {
-                    cluster.renew_local_report();
-                }
-                drop(guard);
-                cluster.broadcast_local_report().await;
-            });
+        if measurement.has_unexplained_delay() || has_queue || self.is_node_starved(self.local_id) {
+            self.start_starvation_check();
         }
+    }
+
+    /// Like [`Self::sleep_and_check_starvation`], for a second periodic timer. An idle node has no queue that shows its
+    /// starvation, and each timer can expire just while the node runs.
+    pub(crate) async fn sleep_and_check_idle_node(self: &Arc<Self>, duration: Duration) {
+        let measurement = self.measure_timers(duration, duration).await;
+        if measurement.utilization < MAX_IDLE_UTILIZATION
+            && measurement.has_unexplained_delay()
+            && !self.is_node_starved(self.local_id)
+        {
+            self.start_starvation_check();
+        }
+    }
+
+    fn start_starvation_check(self: &Arc<Self>) {
+        let Ok(guard) = self.starvation.check_lock.clone().try_lock_owned() else { return };
+        let cluster = self.clone();
+        self.spawn(async move {
+            if cluster.measure_starvation().await {
+                cluster.renew_local_report();
+            }
+            drop(guard);
+            cluster.broadcast_local_report().await;
+        });
     }
 
     /// Sleeps for `interval` repeatedly, until `duration` has passed.

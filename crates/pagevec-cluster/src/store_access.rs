@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::future::{join_all, select_ok};
 use pagevec_storage::FailedTransfer;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::directory::EXPIRY_LISTING_COUNT;
 use crate::{Cluster, Member, NodeId, Role, Rpc};
@@ -150,7 +150,7 @@ impl Cluster {
     pub(crate) async fn check_failed_transfers(self: Arc<Self>) {
         let mut local_fault = None;
         loop {
-            sleep(self.heartbeat_interval).await;
+            self.sleep_and_check_idle_node(self.heartbeat_interval).await;
             let was_failing = local_fault.is_some();
             let Some(transfer) = local_fault.take().or_else(|| self.store.take_failed_transfer()) else {
                 continue;
