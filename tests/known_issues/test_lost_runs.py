@@ -24,4 +24,4 @@ def test_status_check_fails_while_a_run_is_lost(cluster):
         listing
     )
     # A transient warning also fails the command, but only that of the loss persists.
-    assert not poll_condition(is_status_healthy, 10, *cluster.servers), "status --check exits with 0"
+    assert not poll_condition(is_status_healthy, 60, *cluster.servers), "status --check exits with 0"
