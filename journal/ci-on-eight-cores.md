@@ -31,7 +31,7 @@ The first run had all steps at once, and about four cores.
 | Failure | Cause | Change |
 |---|---|---|
 | Three tests of `memory::deletes` exceeded 120 s in the import of their setup | Eight process tests shared the cores with the promise check and pytest | One test per two cores, and the promise check afterwards. With four test threads and priority over the other work, they take 42 to 73 s in all |
-| The promise check: four imports of 30 rows exceeded 240 s | Recall checks have a low priority, and one took 291 s. With priority over the other work, such imports took 66 and 98 s, and the check passed | It runs only beside tests of nice value 19 |
+| The promise check: four imports of 30 rows exceeded 240 s | Recall checks have a low priority, and one took 291 s. With priority over the other work, such imports took 66 and 98 s, and the check passed | It runs alone. Beside the `wall_clock` tests and a build, two imports again took over 330 s |
 | The same run: 25 violations of `snapshots` | Those imports were published after the client's timeout, so the model lacks their rows. The four ids that were looked up are in their parts | None |
 | [The test of a projected cost](bugs/projected-cost-refuses-searches.md) used 1.03 cores per node, with a limit of 1 | Its regex takes 1.3 to 2.2 s per search, on each of the two nodes | The strings are shortened until the regex takes at most 1 s. The nodes then used 0.52 cores |
 | The same test had 31 and 34 refusals at a load average of 20 to 35 | Probably a subquery waited over 250 ms for a CPU, which rightly lowers the budget | `wall_clock` tests run one at a time |
