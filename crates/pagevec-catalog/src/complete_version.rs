@@ -2,13 +2,13 @@
 
 use std::cmp::Reverse;
 
-use pagevec_storage::{Store, StoreError};
+use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, unseal};
 use rustc_hash::FxHashSet;
 use serde::de::DeserializeOwned;
 
 use crate::{
-    ArtifactId, Head, HeadContent, IdempotencyArchive, InlineRecords, Manifest, Pin, PublicationKind,
-    Receipts, format_part_key, get_epoch, list_artifacts, parse_artifact_id, read_manifest,
+    ArtifactId, Head, HeadContent, IdempotencyArchive, IdempotencyRecord, InlineRecords, Manifest, Pin,
+    PublicationKind, Receipts, format_part_key, get_epoch, list_artifacts, parse_artifact_id, read_manifest,
 };
 
 /// One listing of the artifacts of a namespace.
@@ -133,14 +133,13 @@ impl<'a, R: Clone + PartialEq + DeserializeOwned> StoredObjects<'a, R> {
     ) -> Result<Vec<String>, StoreError> {
         let (mut records, mut missing_keys) = (Vec::new(), Vec::new());
         for archive in std::mem::take(&mut head.idempotency_archives) {
-            let mut parts = 0..IdempotencyArchive::PART_COUNT;
-            if parts.all(|part| self.find_missing_part((archive.id, part)).is_some()) {
-                missing_keys.push(format_part_key(self.namespace, archive.id, 0));
+            if let Some(key) = self.find_missing_part((archive.id, 0)) {
+                missing_keys.push(key);
                 inline.record_missing_archive(&archive);
             } else if get_epoch(archive.id) <= head.version {
                 head.idempotency_archives.push(archive);
             } else {
-                records.extend(archive.read_records(self.store, self.namespace).await?);
+                records.extend(self.read_records(&archive).await?);
             }
         }
         records.append(&mut inline.records);
@@ -148,5 +147,14 @@ impl<'a, R: Clone + PartialEq + DeserializeOwned> StoredObjects<'a, R> {
         records.sort_by_key(|record| record.version);
         inline.records = records;
         Ok(missing_keys)
+    }
+
+    async fn read_records(&self, archive: &IdempotencyArchive) -> Result<Vec<IdempotencyRecord>, StoreError> {
+        let key = format_part_key(self.namespace, archive.id, 0);
+        retry_on_corruption(StoreError::is_corrupt, || async {
+            let object = self.store.get(&key, Priority::Head).await?;
+            unseal(&key, &object.ok_or_else(|| StoreError::NotFound { key: key.clone() })?.0)
+        })
+        .await
     }
 }

@@ -3,11 +3,9 @@
 //! A [`Receipt`](crate::Receipt) covers the attempts of one node, within seconds. A client repeats a request
 //! minutes later, so the head object holds only the newest records, and references archives of the others.
 
-use futures::future::try_join_all;
-use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal, unseal};
 use serde::{Deserialize, Serialize};
 
-use crate::{AppliedCounts, ArtifactId, Receipt, format_part_key};
+use crate::{AppliedCounts, ArtifactId, Receipt};
 
 /// What identifies a client's write across its attempts.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -129,7 +127,7 @@ impl InlineRecords {
     }
 }
 
-/// An artifact with a sorted list of records in each of its parts.
+/// An artifact of one part, which holds a sorted list of records.
 ///
 /// It is stored as a tuple, so the order of the fields is the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,49 +173,6 @@ impl From<IdempotencyArchive> for ArchiveTuple {
 }
 
 impl IdempotencyArchive {
-    /// Each part is a replica, because no write with a key can be decided without all archives. Releases up to 0.3.0
-    /// have stored only part 0.
-    pub const PART_COUNT: u32 = 2;
-
-    /// Stores `records` in all parts, or only in part 0 if they have neither keys nor retries, as most archives do.
-    pub async fn put_records(
-        &self,
-        store: &Store,
-        namespace: &str,
-        records: &[IdempotencyRecord],
-    ) -> Result<(), StoreError> {
-        let put_part = async |part| {
-            let key = format_part_key(namespace, self.id, part);
-            store.put(&key, seal(&key, &records), Priority::Head).await
-        };
-        let part_count =
-            if self.may_hold_records(true) || self.retry_version > 0 { Self::PART_COUNT } else { 1 };
-        try_join_all((0..part_count).map(put_part)).await.map(drop)
-    }
-
-    /// Returns the records of the first part that is neither missing nor damaged, or else the error of part 0.
-    pub async fn read_records(
-        &self,
-        store: &Store,
-        namespace: &str,
-    ) -> Result<Vec<IdempotencyRecord>, StoreError> {
-        let mut first_error = None;
-        for part in 0..Self::PART_COUNT {
-            let key = format_part_key(namespace, self.id, part);
-            let read = retry_on_corruption(StoreError::is_corrupt, || async {
-                let object = store.get(&key, Priority::Head).await?;
-                unseal(&key, &object.ok_or_else(|| StoreError::NotFound { key: key.clone() })?.0)
-            });
-            match read.await {
-                Err(error @ (StoreError::NotFound { .. } | StoreError::Corrupt { .. })) => {
-                    first_error.get_or_insert(error);
-                }
-                result => return result,
-            }
-        }
-        Err(first_error.expect("PART_COUNT is positive"))
-    }
-
     /// Describes the artifact `id`, which holds `records`. Either all of them have a key, or none has.
     pub fn new(id: ArtifactId, records: &[IdempotencyRecord]) -> Self {
         let retries = records.iter().filter(|record| record.is_retry && !record.has_key());

@@ -9,8 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_catalog::{
-    ArtifactId, GarbageCollector, IdempotencyArchive, ListingStatistics, PinCache, Retained,
-    raise_marker_version,
+    ArtifactId, GarbageCollector, ListingStatistics, PinCache, Retained, raise_marker_version,
 };
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
@@ -121,8 +120,6 @@ pub struct GcSchedule {
     position: Position,
     /// The part count of each artifact that `position.version` references.
     part_counts: BTreeMap<ArtifactId, u32>,
-    /// Its idempotency archives, whose replicas `part_counts` omits.
-    archive_ids: Vec<ArtifactId>,
     job_ids: Vec<u64>,
     /// The id, part count and retirement time of the artifacts retired since the last pass began.
     retired: Vec<(ArtifactId, u32, Instant)>,
@@ -165,7 +162,6 @@ impl GcSchedule {
             state: Some(PassState::default()),
             position: Position::default(),
             part_counts: BTreeMap::new(),
-            archive_ids: Vec::new(),
             job_ids: Vec::new(),
             retired: Vec::new(),
             next_pass_time: now + pass_interval,
@@ -284,9 +280,7 @@ impl GcSchedule {
             (self.position.version == 0 && head.index.is_none() && self.unlisted_since_ms.is_none())
                 || self.job_ids.iter().any(|&job_id| head.find_job(job_id).is_none());
         for (&id, &part_count) in self.part_counts.iter().filter(|(id, _)| !part_counts.contains_key(id)) {
-            let replica_count =
-                if self.archive_ids.contains(&id) { IdempotencyArchive::PART_COUNT } else { 1 };
-            self.retired.push((id, part_count * replica_count, now));
+            self.retired.push((id, part_count, now));
             // A large compaction stores partitioned rows, which no head references.
             needs_listing |= part_count > 1;
         }
@@ -294,7 +288,6 @@ impl GcSchedule {
             self.request_listing();
         }
         (self.position.version, self.part_counts) = (head.version, part_counts);
-        self.archive_ids = head.idempotency_archives.iter().map(|archive| archive.id).collect();
         self.job_ids = head.jobs.iter().map(|job| job.id).collect();
     }
 

@@ -119,15 +119,6 @@ impl Deployment {
         stored.head.idempotency_archives.iter().map(|archive| format_part_key(NAME, archive.id, 0)).collect()
     }
 
-    /// Deletes the objects `parts` of each archive.
-    async fn delete_archive_parts(&self, parts: Range<u32>) {
-        let stored = StoredHead::read(&self.store, NAME, Priority::Head).await.unwrap();
-        let archives = stored.head.idempotency_archives.iter();
-        let keys =
-            archives.flat_map(|archive| parts.clone().map(|part| format_part_key(NAME, archive.id, part)));
-        self.store.delete(keys.collect()).await.unwrap();
-    }
-
     /// Applies `edit` to the stored head and its copy while no node runs.
     async fn edit_head(&mut self, edit: impl FnOnce(&mut pagevec_serving::state::Head)) {
         self.node.drain().await;
@@ -366,29 +357,11 @@ async fn a_lost_archive_fails_only_the_writes_that_need_it() {
     deployment.send_write(create_upsert(0..2, 1.0), identity).await.unwrap();
     deployment.node.write(&SCOPE, create_delete(1)).await.unwrap();
     deployment.send_unrelated_writes(1000..1003).await;
-    deployment.delete_archive_parts(0..2).await;
+    deployment.store.delete(deployment.list_archive_keys().await).await.unwrap();
     deployment.replace_node().await;
     deployment.send_unrelated_writes(2000..2010).await;
     assert!(deployment.send_write(create_upsert(0..2, 1.0), identity).await.is_err());
     assert_eq!(deployment.count_rows().await, 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn keys_survive_the_loss_of_either_object_of_an_archive() {
-    for part in 0..2 {
-        let mut deployment = Deployment::start().await;
-        let identity = deployment.create_identity(Some(2), 1, false);
-        let version = deployment.send_write(create_upsert(0..2, 1.0), identity).await.unwrap();
-        deployment.node.write(&SCOPE, create_delete(1)).await.unwrap();
-        deployment.send_unrelated_writes(1000..1003).await;
-        assert!(!deployment.list_archive_keys().await.is_empty());
-        deployment.delete_archive_parts(part..part + 1).await;
-        deployment.replace_node().await;
-        assert_eq!(deployment.send_write(create_upsert(0..2, 1.0), identity).await, Ok(version));
-        let new_identity = deployment.create_identity(Some(4), 3, false);
-        deployment.send_write(create_upsert(5..6, 1.0), new_identity).await.unwrap();
-        assert_eq!(deployment.count_rows().await, 2);
-    }
 }
 
 /// Repeats an upsert of a deleted row, after a forward clock jump and enough writes to rewrite the archives.

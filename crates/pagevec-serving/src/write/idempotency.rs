@@ -10,12 +10,13 @@ use pagevec_catalog::{
     make_artifact_id,
 };
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_storage::{Environment, Reservation, Store};
+use pagevec_storage::{Environment, Priority, Reservation, Store};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::artifacts::Artifacts;
 use crate::limits::IdempotencyLimits;
 use crate::namespace::Namespace;
 use crate::segments::PageLoader;
@@ -200,20 +201,16 @@ impl IdempotencyStore {
         namespace: &Namespace,
         archives: &[&IdempotencyArchive],
     ) -> Result<Vec<Arc<LoadedArchive>>> {
-        let loads = Vec::from_iter(archives.iter().map(|archive| self.load_archive(namespace, archive)));
+        let loads = Vec::from_iter(archives.iter().map(|archive| self.load_archive(namespace, archive.id)));
         stream::iter(loads).buffered(LOAD_CONCURRENCY).try_collect().await
     }
 
-    async fn load_archive(
-        &self,
-        namespace: &Namespace,
-        archive: &IdempotencyArchive,
-    ) -> Result<Arc<LoadedArchive>> {
-        if let Some(loaded) = namespace.get_state::<ArchiveCache>().0.lock().get(&archive.id) {
-            return Ok(loaded.clone());
+    async fn load_archive(&self, namespace: &Namespace, id: ArtifactId) -> Result<Arc<LoadedArchive>> {
+        if let Some(archive) = namespace.get_state::<ArchiveCache>().0.lock().get(&id) {
+            return Ok(archive.clone());
         }
-        let records = archive.read_records(&self.store, &namespace.name).await?;
-        Ok(self.cache_archive(namespace, archive.id, records))
+        let records = Artifacts::new(&self.store, &namespace.name, Priority::Head).read_sealed(id, 0).await?;
+        Ok(self.cache_archive(namespace, id, records))
     }
 
     fn cache_archive(
@@ -312,7 +309,7 @@ impl IdempotencyStore {
         let (has_keys, mut replaced_id) = (records[0].has_key(), None);
         // An unreadable archive is not extended, so that it cannot block the writes that need no lookup.
         if let Some(newest) = archives.iter().rfind(|archive| archive.has_keys == Some(has_keys))
-            && let Ok(loaded) = self.load_archive(namespace, newest).await
+            && let Ok(loaded) = self.load_archive(namespace, newest.id).await
         {
             if loaded.records.len() < self.limits.max_archive_record_count {
                 records.extend_from_slice(&loaded.records);
@@ -324,8 +321,8 @@ impl IdempotencyStore {
         }
         records.sort();
         let id = make_artifact_id(version, self.environment.draw_u64());
+        Artifacts::new(&self.store, &namespace.name, Priority::Head).put_sealed(id, 0, &records).await?;
         let archive = IdempotencyArchive::new(id, &records);
-        archive.put_records(&self.store, &namespace.name, &records).await?;
         self.cache_archive(namespace, id, records);
         Ok((archive, replaced_id))
     }

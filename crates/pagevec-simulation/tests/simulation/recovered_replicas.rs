@@ -50,7 +50,7 @@ async fn get_import_status(simulation: &Simulation, job_id: u64) -> Result<Impor
 }
 
 /// Works without the model.
-pub fn read_stored_head(simulation: &Simulation) -> Arc<Head> {
+fn read_stored_head(simulation: &Simulation) -> Arc<Head> {
     let key = format_head_copy_key(NAME);
     unseal::<HeadContent>(&key, &simulation.get_object(&key).unwrap()).unwrap().0
 }
@@ -319,7 +319,6 @@ fn recovery_without_an_archive_refuses_unknown_keys_until_its_records_expire() {
             head.idempotency_archives.iter().find(|archive| archive.has_keys == Some(true)).unwrap();
         let key = format_part_key(NAME, archive.id, 0);
         simulation.replace_object(&key, None);
-        simulation.replace_object(&format_part_key(NAME, archive.id, 1), None);
         assert_eq!(
             simulation.recover_head(NAME, false).await,
             Err(RecoveryError::MissingArchive { key: key.clone() })
