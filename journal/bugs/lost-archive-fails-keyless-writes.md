@@ -23,6 +23,9 @@ After the loss, only the head can tell the delayed first attempt from a new writ
 that every query reads. Any smaller summary has false positives, or else lets that attempt restore a deleted row. A second object per archive only changes how many objects must be
 lost, and the loss of a log object or a run is not survived either.
 
+Commit `a6e9b563` stored each archive twice, and made the expected failure pass. But `concurrent_single_row_writers_all_succeed_in_bounded_space` then exceeded its bytes.
+Commit `25486f94` copied only the archives with keys or retries. That shifted seed 242 of the simulation into [an open bug of purges](lost-machines-delay-each-proof.md), so both are undone.
+
 ## Test
 
 `a_lost_archive_with_a_retry_does_not_fail_an_unrelated_write` also checks that the delayed first attempt is not applied.
