@@ -50,7 +50,7 @@ async fn get_import_status(simulation: &Simulation, job_id: u64) -> Result<Impor
 }
 
 /// Works without the model.
-fn read_stored_head(simulation: &Simulation) -> Arc<Head> {
+pub fn read_stored_head(simulation: &Simulation) -> Arc<Head> {
     let key = format_head_copy_key(NAME);
     unseal::<HeadContent>(&key, &simulation.get_object(&key).unwrap()).unwrap().0
 }
