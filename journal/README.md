@@ -137,6 +137,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Placement of segments: by hash or by locality](placement.md)
 - [One placement table, changed by a background job](placement-table.md)
 - [Shards: placing segments by locality](shards.md)
+- [Growth on full nodes](growth-on-full-nodes.md)
 - [Loading segments beside queries](paced-loads.md)
 - [A load that hung, and retries that repeated their failure](hanging-loads.md)
 - [Slowness moves no data](slowness.md), partly superseded by [queue-detection.md](queue-detection.md)
@@ -203,6 +204,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [A billion rows under writes](live-fleet.md)
 - [Rehearsing four billion rows](fleet-rehearsal.md)
 - [Four billion rows](four-billion-rows.md)
+- [The full size on release 0.4.0](full-size-run.md)
 - [Where the time goes](where-time-goes.md)
 
 ## Unmerged changes

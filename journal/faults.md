@@ -1,9 +1,9 @@
 # Faults at peak load
 
-`docs/internals/cluster.md` has the conditions and the results of the scenarios. This entry has the brief's three failures, the misses and the
+`docs/internals/cluster.md` has the conditions and the results of the scenarios. This entry has the three failures that the requirements name, the misses and the
 defects that the runs found.
 
-## The brief's three failures, with their remedies off
+## The three failures, with their remedies off
 
 | Failure | Remedy on | Remedy off | Reproduced |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # The promise check
 
 The simulation and the benchmark were written with the nodes, and can share their assumptions. `tools/promise_check` was written
-from the brief and the documentation, by a model that wrote none of the system. [docs/guarantees.md](../docs/guarantees.md) lists
+from the requirements and the documentation, by a model that wrote none of the system. [docs/guarantees.md](../docs/guarantees.md) lists
 the promises and describes a run.
 
 ## Method
@@ -83,7 +83,7 @@ that moment, which is the likely cause. The same seeds then passed in the foregr
 ## Rows searched for by their own vectors
 
 The check passed while [rows in small runs were often missed](walk-at-scale.md#rows-in-sparse-runs-were-not-found): its queries were independent
-of the rows, and it judged only mean recall. A second reviewer, who also wrote none of the system, added a namespace of 60,000 imported rows in 2,000
+of the rows, and it judged only mean recall. A second model reviewer, which also wrote none of the system, added a namespace of 60,000 imported rows in 2,000
 tight clusters. Under the faults it receives inserts of 150 rows, and four clients search for acknowledged rows. Afterwards it grows by 15,000
 rows and is searched again once it has settled.
 

@@ -1,6 +1,6 @@
 # The memory of a backup grew with its rows
 
-**Found by.** Arithmetic for the brief's namespace, in [the design of backups](../backups.md).
+**Found by.** Arithmetic for four billion rows, in [the design of backups](../backups.md).
 
 **Symptom.** A repeated backup held 24 bytes per stored row, which is 96 GB for 4 billion rows.
 

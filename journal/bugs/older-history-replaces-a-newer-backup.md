@@ -1,6 +1,6 @@
 # An older history replaced a newer backup
 
-**Found by.** A tester, from the code.
+**Found by.** A model tester, from the code.
 
 **Symptom.** After a restore from an older destination, or a `recover-head` to a version before the last backup, `restore` skipped the namespace as a successor. The next
 `backup` succeeded, and replaced the only copy of the later writes, deletes and snapshots.

@@ -1,6 +1,6 @@
 # Rows of a deleted namespace stayed in a backup
 
-**Found by.** A tester, from the code.
+**Found by.** A model tester, from the code.
 
 **Symptom.** A namespace was deleted and loaded again without some rows between two backups. The destination kept the bytes of those rows.
 

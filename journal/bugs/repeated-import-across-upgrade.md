@@ -1,6 +1,6 @@
 # An import that was repeated across an upgrade undid later writes
 
-**Found by.** A developer, in an upgrade from each release.
+**Found by.** A model developer, in an upgrade from each release.
 
 **Symptom.** Deleted rows returned when a killed command of format 1 or 2 was repeated with a later release.
 

@@ -15,7 +15,7 @@ In four such runs, every sample then had a ready node.
 **Limits.** Single nodes still withdraw by chance: only one of the three was ready in 0 to 18 samples of a run. The last two can both withdraw if their
 last probes end within one message delay, which no run showed. Each returns with its next successful heartbeat or probe.
 
-A tester of the roles found the same chance withdrawal, for 5 to 7 s, in 4 of 5 periods of 40 s in which all nodes' uploads were throttled or slow. With the second probe it
+A model tester of the roles found the same chance withdrawal, for 5 to 7 s, in 4 of 5 periods of 40 s in which all nodes' uploads were throttled or slow. With the second probe it
 showed in 1 of 8. The retries of a throttled probe still outlast its 2 s. A longer timeout was not tried, because it delays the replacement of a stalled committer.
 
 A second attempt kept a node ready while it and its peer had both recently needed retries, unless its last 32 attempts had failed. A node still withdrew at an error rate of 60%, and one

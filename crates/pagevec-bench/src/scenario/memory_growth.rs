@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use super::run::{P99_LIMIT_MS, Run};
 use crate::cluster::Role;
 
-/// The brief's fleet has this much memory per row after a year.
+/// 40 nodes of 64 GB have this much memory per row after four billion rows have grown for a year.
 const FINAL_BYTES_PER_ROW: f64 = 171.0;
 const MAX_READ_RATIO: f64 = 1.3;
 

@@ -19,7 +19,7 @@ use crate::retry::wait_until;
 use crate::target::Target;
 use crate::testbed::{SetupFigures, Testbed, TestbedOptions};
 
-/// The brief's latency limit.
+/// The latency target of a search.
 pub const P99_LIMIT_MS: f64 = 300.0;
 const MIN_RECALL: f64 = 0.95;
 /// A p99 is normal if it is at most this multiple of the p99 before the fault.
