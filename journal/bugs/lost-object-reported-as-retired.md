@@ -10,6 +10,6 @@
 
 **Cost.** One read of the head before that error, on a snapshot.
 
-**Not covered.** Exports, and writes that read stored rows, were not changed.
+**Open.** Exports, copies, and writes that read stored rows still get `version_retired`. A model reviewer of the manual confirmed that on running nodes, with a text condition for the writes.
 
 **Test.** `lost_inputs::lost_records_of_the_loaded_version_are_a_permanent_error`.
