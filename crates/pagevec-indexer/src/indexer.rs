@@ -131,6 +131,7 @@ impl Indexer {
                 config: config.clone(),
                 cluster: cluster.clone(),
                 limits,
+                fleet_monitor: fleet_monitor.clone(),
                 budget: FlushBudget::new(config.get_flush_interval()),
             },
             admission_queues: AdmissionQueues::new(member.memory_bytes),

@@ -60,7 +60,8 @@ pub use run_deletions::RunDeletions;
 pub use scope::Scope;
 pub use segments::{
     BROADCAST_MEMORY_RATIO, Handover, MEMORY_FILL_RATIO, MemoryDemand, RunSelection, RunSet, RunState,
-    SegmentClient, SegmentLocator, SegmentsConfig, TrafficSample, compute_shard_capacity, list_layer_pages,
+    SegmentClient, SegmentLocator, SegmentsConfig, TrafficSample, compute_log_capacity,
+    compute_shard_capacity, list_layer_pages,
 };
 pub use serving::Serving;
 pub use versions::{Derivation, IndexVersion, LoadedIndex, LoadedVersion, Prepare, Refresh, VersionCache};

@@ -308,7 +308,9 @@ fn register_warming_handlers(
         let segment_cache = segment_cache.clone();
         let (manifest_id, base_manifest_id) = (request.manifest_id, request.derivation.base_manifest_id);
         async move {
+            let (name, released_ids) = (request.namespace.clone(), request.released_manifest_ids.clone());
             let index = version_cache.load_candidate(request).await?;
+            segment_cache.demote_candidates(&name, |id| id.is_some_and(|id| released_ids.contains(&id)));
             segment_cache.prepare(&index.run_set, manifest_id, base_manifest_id).await
         }
     });

@@ -18,7 +18,7 @@ const MIN_CHILD_COUNT: u16 = 4;
 /// A namespace with a partition key keeps its rows in the root until they fill one part in this many of a run.
 const PARTITIONED_RUN_DIVISOR: u64 = 256;
 /// However full the query nodes are, a run may take this share of their memory, or this many rows.
-const MIN_FLEET_SHARE: f64 = 1.0 / 16.0;
+pub const MIN_FLEET_SHARE: f64 = 1.0 / 16.0;
 const MIN_FLEET_ROW_COUNT: u64 = 16_384;
 /// Memory of a row on its owner beside the code: scalars, id, locations and its share of the block layer.
 const ROW_OVERHEAD_BYTES: usize = 56;

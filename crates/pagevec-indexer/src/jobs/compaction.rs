@@ -29,6 +29,7 @@ use crate::scheduling::key_conversion::plan_key_conversion;
 use crate::scheduling::planner::{
     Compaction, CompactionPolicy, batch_compactions, list_input_runs, prioritize_descendants,
 };
+use crate::scheduling::run_locks::RunLocks;
 
 /// Compaction jobs that may be in progress per indexer. Their inputs and outputs exist side by side.
 const COMPACTIONS_PER_INDEXER: usize = 4;
@@ -97,7 +98,11 @@ impl MaintenanceJob for CompactionJob {
         };
         let mut batches = batch_compactions(compactions, &index.manifest, max_row_count);
         prioritize_descendants(&mut batches, &index.manifest, &busy_ids);
-        for batch in batches.into_iter().take(free_count) {
+        batches.truncate(free_count);
+        if budget.has_nodes {
+            limit_replaced_bytes(&mut batches, &index.manifest, &locks.borrow(), budget.replaceable_bytes);
+        }
+        for batch in batches {
             start_batch(launcher, batch, false);
         }
     }
@@ -109,6 +114,26 @@ impl MaintenanceJob for CompactionJob {
             self.failure_time = Some(Instant::now());
         }
     }
+}
+
+/// The query nodes hold a run and its replacement during a publication. Keeps those of `batches` whose inputs have at
+/// most `max_bytes` together with those of the running jobs, and one job each for the root and for its descendants.
+fn limit_replaced_bytes(
+    batches: &mut Vec<Vec<Compaction>>,
+    manifest: &Manifest,
+    locks: &RunLocks,
+    max_bytes: u64,
+) {
+    let locked_runs = manifest.runs.iter().filter(|run| locks.is_locked(run.id));
+    let mut replaced_bytes: u64 = locked_runs.clone().map(|run| run.info.memory_bytes).sum();
+    let mut has_descendant_job = locked_runs.clone().any(|run| !run.region.is_empty());
+    batches.retain(|batch| {
+        // A rejected batch counts too, so that smaller ones do not overtake it.
+        replaced_bytes += list_input_runs(batch, manifest).map(|run| run.info.memory_bytes).sum::<u64>();
+        batch[0].region.is_empty()
+            || !std::mem::replace(&mut has_descendant_job, true)
+            || replaced_bytes <= max_bytes
+    });
 }
 
 /// Locks the inputs of `batch` and starts its job, whose number it returns. It returns `None` after a concurrent
@@ -149,6 +174,8 @@ async fn run_compactions(
 ) -> Result<()> {
     let (job, index) = (&job, &snapshot.index);
     let input_ids = list_input_runs(&compactions, &index.manifest).map(|run| run.id).collect();
+    let size = index.run_set.get_usage().size;
+    let input_bytes = list_input_runs(&compactions, &index.manifest).map(|run| run.info.memory_bytes).sum();
     // No delete that reaches the inputs from now on was committed before this time.
     let oldest_ms = snapshot.head.log.first().map_or(now_ms, |entry| entry.time_ms);
     let oldest_version = find_next_delete_version(&snapshot.head);
@@ -202,7 +229,7 @@ async fn run_compactions(
             ..ResolvedEdit::new(EditKind::Compaction, edit, &output.ground_truth)
         })
     };
-    job.publish_edit(resolve_edit).await
+    job.publish_replacement(size, input_bytes, resolve_edit).await
 }
 
 /// Returns the builds that replace the inputs of `compactions` in each layout of `manifest`, and whether each uses the

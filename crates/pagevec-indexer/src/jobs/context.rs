@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pagevec_catalog::IndexSize;
 use pagevec_cluster::Cluster;
 use pagevec_error::Result;
 use pagevec_serving::{SegmentClient, SegmentLocator};
@@ -106,7 +107,12 @@ impl JobFactory {
             ),
         };
         Job {
-            ticket: JobTicket { number, start: Instant::now(), is_flush: mode == JobMode::Urgent },
+            ticket: JobTicket {
+                number,
+                start: Instant::now(),
+                is_flush: mode == JobMode::Urgent,
+                replaced_fraction: 0.0,
+            },
             config: services.config.clone(),
             job_lifetime: services.flush_policy.limits.job_lifetime,
             term: term.clone(),
@@ -129,6 +135,7 @@ impl JobFactory {
                     environment: environment.clone(),
                     version_cache: term.catalog.version_cache.clone(),
                     namespace: term.namespace.clone(),
+                    requested_manifest_id: Default::default(),
                 },
                 segment_locator: services.segment_locator.clone(),
                 fleet_monitor: services.run_builder.fleet_monitor.clone(),
@@ -153,6 +160,19 @@ impl Job {
         resolve_edit: impl Fn(Base) -> F,
     ) -> Result<()> {
         self.publisher.publish_edit(self.ticket, &self.candidate_builder, resolve_edit).await
+    }
+
+    /// Like [`Self::publish_edit`], for an edit that retires or moves `replaced_bytes` of the segments of `size`.
+    pub async fn publish_replacement<'a, F: Future<Output = Result<ResolvedEdit<'a>>>>(
+        &self,
+        size: IndexSize,
+        replaced_bytes: u64,
+        resolve_edit: impl Fn(Base) -> F,
+    ) -> Result<()> {
+        let budget = self.run_builder.fleet_monitor.measure_budget(&self.term.namespace.name, size);
+        let replaced_fraction = replaced_bytes as f64 / budget.replaceable_bytes.max(1) as f64;
+        let ticket = JobTicket { replaced_fraction, ..self.ticket };
+        self.publisher.publish_edit(ticket, &self.candidate_builder, resolve_edit).await
     }
 
     /// See [`Publisher::pin_base`].

@@ -9,8 +9,8 @@ use pagevec_serving::LoadedIndex;
 
 use super::context::{Job, JobMode};
 use super::maintenance_job::{JobLauncher, MaintenanceJob};
-use crate::placement::code_width::{needs_width_change, plan_width_changes};
-use crate::placement::fleet_monitor::PlacementBudget;
+use crate::placement::code_width::{has_full_shard, needs_width_change, plan_width_changes};
+use crate::placement::fleet_monitor::{FleetState, PlacementBudget};
 use crate::placement::rebalancer::{
     PlacementChange, RebalancingPlan, adopt_current_placement, is_placement_due, needs_rebalancing,
     summarize_placement,
@@ -23,8 +23,15 @@ impl MaintenanceJob for PlacementJob {
     fn start_due_jobs(&mut self, launcher: &mut JobLauncher) {
         let fleet = launcher.factory.services.run_builder.fleet_monitor.observe_fleet();
         let name = &launcher.factory.term.namespace.name;
-        if launcher.version.head.index.is_some_and(|index| is_placement_due(&fleet, name, index.placement))
-            && launcher.count_own_jobs() == 0
+        let is_due = |summary: Option<PlacementSummary>| {
+            is_placement_due(&fleet, name, summary)
+                || summary.is_some_and(|summary| {
+                    let budget = compute_index_budget(&fleet, name, &launcher.version.index);
+                    budget.is_open && needs_width_change(&summary, &budget)
+                })
+        };
+        if launcher.count_own_jobs() == 0
+            && launcher.version.head.index.is_some_and(|index| is_due(index.placement))
         {
             launcher.spawn_job(JobMode::Background, |job| run_placement(job).boxed());
         }
@@ -80,19 +87,28 @@ async fn run_placement(job: Job) -> Result<()> {
     }
 }
 
+fn compute_index_budget(fleet: &FleetState, name: &str, index: &LoadedIndex) -> PlacementBudget {
+    let budget = fleet.compute_budget(name, index.run_set.get_usage().size);
+    PlacementBudget { has_full_shard: has_full_shard(index, &budget), ..budget }
+}
+
 fn measure_placement(job: &Job, index: &LoadedIndex) -> (PlacementSummary, PlacementBudget) {
-    let summary = summarize_placement(index);
-    (summary, job.run_builder.fleet_monitor.measure_budget(&job.term.namespace.name, summary.size))
+    let fleet = job.run_builder.fleet_monitor.observe_fleet();
+    (summarize_placement(index), compute_index_budget(&fleet, &job.term.namespace.name, index))
 }
 
 async fn publish_change(job: &Job, change: &PlacementChange) -> Result<()> {
     let builder = &job.candidate_builder;
-    let prefetch = || async { builder.prefetch_placement(&*job.term.confirm_version().await?, change).await };
-    let preview = &job.retry_step(prefetch).await?;
+    let prefetch = || async {
+        let base = job.term.confirm_version().await?;
+        Ok((builder.prefetch_placement(&base, change).await?, change.count_replaced_bytes(&base.index)))
+    };
+    let (ref preview, replaced_bytes) = job.retry_step(prefetch).await?;
+    let size = preview.run_set.get_usage().size;
     let resolve_edit = |_| async move {
         let mut resolved = ResolvedEdit::without_rows(EditKind::Placement);
         (resolved.preview, resolved.placement) = (Some(preview.clone()), change.clone());
         Ok(resolved)
     };
-    job.publish_edit(resolve_edit).await
+    job.publish_replacement(size, replaced_bytes, resolve_edit).await
 }

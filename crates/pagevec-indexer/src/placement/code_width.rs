@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use pagevec_catalog::{ArtifactId, IndexSize, Layout, PlacementSummary};
 use pagevec_index::CodeWidth;
-use pagevec_serving::LoadedIndex;
 use pagevec_serving::state::Run;
+use pagevec_serving::{LoadedIndex, compute_shard_capacity};
 
 use crate::placement::fleet_monitor::{FleetMonitor, PlacementBudget};
 
@@ -16,6 +16,8 @@ use crate::placement::fleet_monitor::{FleetMonitor, PlacementBudget};
 const WIDENING_FILL_RATIO: f64 = 0.9;
 /// Both widths of a run are in memory during a publication, so one changes at most this fraction of the budget.
 const MAX_CHANGED_FRACTION: f64 = 1.0 / 16.0;
+/// One part in this many of a node takes the rows that arrive until narrower codes are published.
+const GROWTH_MEMORY_DIVISOR: u64 = 32;
 
 pub type CodeWidthChanges = BTreeMap<ArtifactId, CodeWidth>;
 
@@ -25,13 +27,42 @@ fn find_fitting_width(budget: &PlacementBudget, limit_bytes: u64) -> CodeWidth {
     CodeWidth::ALL.into_iter().rfind(fits).unwrap_or(CodeWidth::Narrow)
 }
 
+/// Returns whether the placement table of `index` nearly fills a node, if the other namespaces are spread evenly. Segments
+/// are indivisible and shards are uneven, so that happens within `budget`, and further rows would displace second replicas.
+pub fn has_full_shard(index: &LoadedIndex, budget: &PlacementBudget) -> bool {
+    let usage = index.run_set.get_usage();
+    let memory_sizes = &index.manifest.shard_memory_bytes;
+    // During a start, the budget lacks the nodes that have not joined yet.
+    let has_all_nodes =
+        memory_sizes.iter().filter(|&&bytes| bytes > 0).count() <= budget.goal.node_count as usize;
+    let own_bytes = usage.size.segment_bytes[CodeWidth::Full as usize].max(1);
+    let demand_ratio = (budget.demand_bytes[CodeWidth::Full as usize] as f64 / own_bytes as f64).max(1.0);
+    let mean_bytes = usage.shard_bytes.iter().sum::<u64>() as f64 / f64::from(budget.goal.node_count.max(1));
+    let common_bytes =
+        usage.size.top_bytes + usage.broadcast_bytes + (mean_bytes * (demand_ratio - 1.0)) as u64;
+    has_all_nodes
+        && usage.shard_bytes.iter().zip(memory_sizes).any(|(&shard_bytes, &memory_bytes)| {
+            shard_bytes
+                > compute_shard_capacity(memory_bytes, common_bytes + memory_bytes / GROWTH_MEMORY_DIVISOR)
+        })
+}
+
 /// Returns the smallest and the largest width that a run may keep.
 fn find_width_range(budget: &PlacementBudget) -> [CodeWidth; 2] {
-    match budget.is_complete {
-        true => [(budget.min_bytes as f64 * WIDENING_FILL_RATIO) as u64, budget.max_bytes]
-            .map(|limit_bytes| find_fitting_width(budget, limit_bytes)),
-        false => [CodeWidth::Narrow, CodeWidth::Full],
-    }
+    let find_width = |bytes: u64, ratio: f64| find_fitting_width(budget, (bytes as f64 * ratio) as u64);
+    let min_width = if budget.is_complete {
+        find_width(budget.min_bytes, WIDENING_FILL_RATIO)
+    } else {
+        CodeWidth::Narrow
+    };
+    let max_width = if budget.has_full_shard && budget.has_nodes {
+        find_width(budget.max_bytes, WIDENING_FILL_RATIO)
+    } else if budget.is_complete {
+        find_width(budget.max_bytes, 1.0)
+    } else {
+        CodeWidth::Full
+    };
+    [min_width, max_width]
 }
 
 /// Returns the width of new runs of the namespace `name`, if `added_runs` join those of `index`.
@@ -49,7 +80,15 @@ pub fn choose_initial_width(
         },
     });
     let budget = monitor.measure_budget(name, added_sizes.chain([index.run_set.get_usage().size]).sum());
-    if budget.has_nodes { find_fitting_width(&budget, budget.max_bytes) } else { CodeWidth::Full }
+    if !budget.has_nodes {
+        return CodeWidth::Full;
+    }
+    // Between these two, a wider run would undo the narrowing for a full shard.
+    let [min_width, max_width] = [WIDENING_FILL_RATIO, 1.0]
+        .map(|ratio| find_fitting_width(&budget, (budget.max_bytes as f64 * ratio) as u64));
+    let is_narrowed = has_full_shard(index, &budget)
+        || find_next_wider_width(&index.manifest.runs).is_some_and(|width| width <= max_width as u8);
+    if is_narrowed { min_width } else { max_width }
 }
 
 /// Returns [`PlacementSummary::narrowable_width`].

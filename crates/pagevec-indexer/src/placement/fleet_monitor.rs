@@ -8,12 +8,14 @@ use std::sync::Arc;
 use pagevec_catalog::{IndexSize, PlacementGoal};
 use pagevec_cluster::{Cluster, MemberState, Role};
 use pagevec_index::CodeWidth;
-use pagevec_serving::{BROADCAST_MEMORY_RATIO, MEMORY_FILL_RATIO, MemoryDemand, TrafficSample};
+use pagevec_serving::{
+    BROADCAST_MEMORY_RATIO, MEMORY_FILL_RATIO, MemoryDemand, TrafficSample, compute_log_capacity,
+};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::building::capacity::MIN_SEGMENTS_PER_NODE;
+use crate::building::capacity::{MIN_FLEET_SHARE, MIN_SEGMENTS_PER_NODE};
 use crate::config::IndexerConfig;
 use crate::placement::traffic_monitor::TrafficMonitor;
 
@@ -21,6 +23,8 @@ use crate::placement::traffic_monitor::TrafficMonitor;
 pub const SETTLING_DELAY_DIVISOR: u32 = 8;
 /// Without spare memory, the additional replicas of hot segments take this part of the fleet's memory.
 const MIN_EXTRA_MEMORY_RATIO: f64 = 1.0 / 64.0;
+/// The fullest shard, relative to the mean.
+const SHARD_IMBALANCE: f64 = 1.1;
 
 /// For how long the query nodes have been the same, and all active.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,10 +58,14 @@ pub struct PlacementBudget {
     pub max_segment_bytes: u64,
     /// Its part of the fraction of the fleet's memory that no replica needs.
     pub spare_memory_ratio: f64,
+    /// The bytes of its segments that the fleet can hold beside their replacements.
+    pub replaceable_bytes: u64,
     pub goal: PlacementGoal,
     pub stability: Stability,
     /// Whether the traffic of the namespace overloads some nodes.
     pub is_unbalanced: bool,
+    /// See [`has_full_shard`](super::code_width::has_full_shard). It is false unless the index is loaded.
+    pub has_full_shard: bool,
 }
 
 /// The query nodes and their namespaces at one time.
@@ -117,6 +125,7 @@ impl FleetState {
                 Stability::Changing => u64::MAX,
             },
             spare_memory_ratio: share * spare_bytes / self.memory_bytes[0].max(1) as f64,
+            replaceable_bytes: (spare_bytes + MIN_FLEET_SHARE * self.memory_bytes[0] as f64) as u64,
             goal: PlacementGoal {
                 fleet_hash: self.fleet_hash,
                 node_count: self.node_count as u32,
@@ -127,6 +136,7 @@ impl FleetState {
             },
             stability: self.stability,
             is_unbalanced: self.traffic.is_unbalanced(name),
+            has_full_shard: false,
         }
     }
 }
@@ -168,6 +178,15 @@ impl FleetMonitor {
     /// Returns the current budget of the namespace `name` if its runs have `size`.
     pub fn measure_budget(&self, name: &str, size: IndexSize) -> PlacementBudget {
         self.observe_fleet().compute_budget(name, size)
+    }
+
+    /// Returns the size of a log at which the open namespaces leave the query nodes no memory for further writes.
+    pub fn estimate_log_capacity(&self) -> u64 {
+        let (nodes, size) = (self.cluster.list_members_with_role(Role::Query), self.demand.lock().1);
+        let used_bytes = nodes.len() as u64 * size.top_bytes
+            + self.replica_count.min(nodes.len()) as u64 * size.segment_bytes[CodeWidth::Full as usize];
+        let fleet_bytes: u64 = nodes.iter().map(|node| node.memory_bytes).sum();
+        compute_log_capacity(&nodes, SHARD_IMBALANCE * used_bytes as f64 / fleet_bytes.max(1) as f64)
     }
 
     /// Records the current query nodes, and returns the state of the period that ends now.

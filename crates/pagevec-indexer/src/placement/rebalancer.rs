@@ -43,6 +43,21 @@ pub enum PlacementChange {
 }
 
 impl PlacementChange {
+    /// Returns the size of the segments of `index` that get another width or other shards.
+    pub fn count_replaced_bytes(&self, index: &LoadedIndex) -> u64 {
+        let byte_counts = index.run_set.get_runs().iter().map(|run| match self {
+            Self::None => 0,
+            Self::Widths(widths) => widths.get(&run.info.id).map_or(0, |_| run.info.memory_bytes),
+            Self::Shards { assignments, .. } => {
+                let new_shards =
+                    assignments.get(&run.info.id).into_iter().flat_map(|shards| shards.segments.iter());
+                let segments = run.top.get_segments().iter().zip(run.shards.segments.iter().zip(new_shards));
+                segments.filter(|(_, (old, new))| old != new).map(|(segment, _)| segment.memory_bytes).sum()
+            }
+        });
+        byte_counts.sum()
+    }
+
     /// Changes the runs that `manifest` still has. Returns the number of rows whose code width has changed.
     pub fn apply_to_manifest(&self, manifest: &mut Manifest) -> u64 {
         let mut row_count = 0;

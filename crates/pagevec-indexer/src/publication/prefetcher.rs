@@ -11,6 +11,7 @@ use pagevec_error::Result;
 use pagevec_serving::state::Manifest;
 use pagevec_serving::{Derivation, IndexVersion, LoadedIndex, Namespace, Prepare, VersionCache};
 use pagevec_storage::Environment;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
 /// Limits a prefetch for which no other job waits.
@@ -26,6 +27,22 @@ pub struct Prefetcher {
     pub environment: Environment,
     pub version_cache: Arc<VersionCache>,
     pub namespace: Arc<Namespace>,
+    /// The manifest of the last request of this job.
+    pub requested_manifest_id: Mutex<Option<ArtifactId>>,
+}
+
+/// The next [`Prepare::released_manifest_ids`] of a namespace.
+#[derive(Default)]
+struct ReleasedManifests(Mutex<Vec<ArtifactId>>);
+
+impl Drop for Prefetcher {
+    fn drop(&mut self) {
+        self.namespace
+            .get_state::<ReleasedManifests>()
+            .0
+            .lock()
+            .extend(self.requested_manifest_id.get_mut().take());
+    }
 }
 
 impl Prefetcher {
@@ -50,7 +67,11 @@ impl Prefetcher {
         manifest: &Manifest,
     ) -> Prepare {
         let delta = ManifestDelta::compute(&base.index.manifest, manifest).into();
+        let mut released_manifest_ids =
+            std::mem::take(&mut *self.namespace.get_state::<ReleasedManifests>().0.lock());
+        released_manifest_ids.extend(self.requested_manifest_id.lock().replace(manifest_id));
         Prepare {
+            released_manifest_ids,
             namespace: self.namespace.name.clone(),
             schema: base.get_schema().clone(),
             manifest_id,

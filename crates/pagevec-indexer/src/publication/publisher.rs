@@ -32,6 +32,8 @@ pub struct JobTicket {
     pub number: u32,
     pub start: Instant,
     pub is_flush: bool,
+    /// The segments that its publication retires, as a fraction of the memory that the query nodes have for those.
+    pub replaced_fraction: f64,
 }
 
 /// What belongs to the last published index.
@@ -128,7 +130,11 @@ impl Publisher {
         builder: &CandidateBuilder,
         resolve_edit: impl Fn(Base) -> F,
     ) -> Result<()> {
-        let _permit = if ticket.is_flush { None } else { Some(self.trial_permits.acquire().await) };
+        // Concurrent trials still search the retired segments. Without memory for those, each search would load them.
+        let max_count = MAX_BACKGROUND_TRIAL_COUNT as f64;
+        let permit_count = (ticket.replaced_fraction * max_count).ceil().clamp(1.0, max_count) as u32;
+        let _permit =
+            if ticket.is_flush { None } else { Some(self.trial_permits.acquire_many(permit_count).await) };
         let environment = self.term.catalog.store.get_environment();
         let mut preemption_delay = PREEMPTION_DELAY;
         let record_error = |error: &Error| self.term.get_read_failures().record_error(error);

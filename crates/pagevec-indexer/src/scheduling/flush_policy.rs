@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::config::IndexerConfig;
+use crate::placement::fleet_monitor::FleetMonitor;
 use crate::scheduling::flush_budget::FlushBudget;
 
 /// The log is indexed at once when it reaches this fraction of the size at which writes are refused.
@@ -56,6 +57,7 @@ pub struct FlushPolicy {
     pub config: Arc<IndexerConfig>,
     pub cluster: Arc<Cluster>,
     pub limits: Limits,
+    pub fleet_monitor: Arc<FleetMonitor>,
     pub budget: FlushBudget,
 }
 
@@ -143,9 +145,9 @@ impl FlushPolicy {
 
     pub fn classify_log(&self, log: &[LogEntry]) -> LogSize {
         let index_bytes: u64 = log.iter().map(LogEntry::estimate_index_bytes).sum();
-        if index_bytes * FLUSH_FRACTION >= self.limits.get_log_byte_limit(&self.cluster)
-            || log.len() * 3 >= self.limits.max_log_entry_count
-        {
+        let byte_limit =
+            self.limits.get_log_byte_limit(&self.cluster).min(self.fleet_monitor.estimate_log_capacity());
+        if index_bytes * FLUSH_FRACTION >= byte_limit || log.len() * 3 >= self.limits.max_log_entry_count {
             LogSize::Large
         } else if log.len() > self.config.max_small_log_entry_count
             || log.iter().any(|entry| entry.patch_bytes > 0)

@@ -45,7 +45,7 @@ pub struct Load {
 pub struct Fleet {
     bucket: Arc<ThrottledStore<InMemory>>,
     network: Arc<MemoryNetwork>,
-    indexer_config: IndexerConfig,
+    pub indexer_config: IndexerConfig,
     /// By index, each with the metrics that it has registered at its start.
     nodes: BTreeMap<usize, (Arc<Node>, PrometheusHandle)>,
     /// All other metrics.

@@ -2,6 +2,7 @@
 //! runs the same fleet with hundreds of nodes.
 
 mod fleet;
+mod growth;
 mod workload;
 
 use std::time::Duration;

@@ -28,7 +28,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::active_keys::ActiveKeys;
 use super::locator::SegmentLocator;
 use super::pages::{LoadCause, NamespaceKey, PageKey, PageLoader, SegmentLoad, SegmentPage};
-use super::placement::{BROADCAST_MEMORY_RATIO, MAX_MEMORY_FILL_RATIO, MEMORY_FILL_RATIO};
+use super::placement::{MAX_MEMORY_FILL_RATIO, MEMORY_FILL_RATIO, compute_log_capacity};
 use super::run_set::RunSet;
 use super::source::{RunSetChange, RunSetSource};
 
@@ -322,13 +322,8 @@ impl SegmentCache {
 
     /// Returns the bytes that a log can take on every query node without evicting a segment.
     pub fn get_log_capacity(&self) -> u64 {
-        let fill_ratio =
-            (self.residency.read().max_fill_ratio + BROADCAST_MEMORY_RATIO).min(MAX_MEMORY_FILL_RATIO);
-        let nodes = self.cluster.list_members_with_role(Role::Query);
-        nodes
-            .iter()
-            .map(|node| (node.memory_bytes as f64 * (1.0 - fill_ratio)) as u64)
-            .fold(u64::MAX, u64::min)
+        let fill_ratio = self.residency.read().max_fill_ratio;
+        compute_log_capacity(&self.cluster.list_members_with_role(Role::Query), fill_ratio)
     }
 
     async fn maintain_page_set(self: Arc<Self>, mut updates: watch::Receiver<Arc<RunSet>>) {
@@ -473,12 +468,21 @@ impl SegmentCache {
         }
     }
 
-    fn demote_candidates(&self, name: &Arc<str>, is_obsolete: impl Fn(Option<ArtifactId>) -> bool) {
+    /// Ends the protection of the pages that only obsolete candidates of the namespace `name` have.
+    pub(crate) fn demote_candidates(
+        &self,
+        name: &Arc<str>,
+        is_obsolete: impl Fn(Option<ArtifactId>) -> bool,
+    ) {
         let range = (name.clone(), None)..=(name.clone(), Some(ArtifactId::MAX));
-        let keys: Vec<_> = (self.residency.write().candidate_keys)
-            .extract_if(range, |&(_, id), _| is_obsolete(id))
-            .flat_map(|(_, keys)| keys)
-            .collect();
+        let mut residency = self.residency.write();
+        let obsolete_entries =
+            residency.candidate_keys.extract_if(range.clone(), |&(_, id), _| is_obsolete(id));
+        let mut keys: Vec<_> = obsolete_entries.flat_map(|(_, keys)| keys).collect();
+        let needed_keys: FxHashSet<_> =
+            residency.candidate_keys.range(range).flat_map(|(_, keys)| keys).collect();
+        keys.retain(|key| !needed_keys.contains(key));
+        drop(residency);
         self.visit_unowned(name, &keys, Self::demote);
     }
 

@@ -42,7 +42,8 @@ pub use self::overlays::list_layer_pages;
 pub(crate) use self::pages::NamespaceKey;
 pub use self::pages::{PageKey, PageLoader};
 pub use self::placement::{
-    BROADCAST_MEMORY_RATIO, MAX_MEMORY_FILL_RATIO, MEMORY_FILL_RATIO, ShardNode, compute_shard_capacity,
+    BROADCAST_MEMORY_RATIO, MAX_MEMORY_FILL_RATIO, MEMORY_FILL_RATIO, ShardNode, compute_log_capacity,
+    compute_shard_capacity,
 };
 pub use self::run_selection::RunSelection;
 pub use self::run_set::{RunSet, RunState};

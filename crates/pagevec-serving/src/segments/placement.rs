@@ -256,6 +256,12 @@ pub fn compute_shard_capacity(memory_bytes: u64, common_bytes: u64) -> u64 {
     ((memory_bytes as f64 * MAX_MEMORY_FILL_RATIO) as u64).saturating_sub(common_bytes)
 }
 
+/// Returns the bytes that a log can take on each of `nodes`, if top layers and shards take `fill_ratio` of the fullest.
+pub fn compute_log_capacity(nodes: &[Member], fill_ratio: f64) -> u64 {
+    let free_ratio = 1.0 - (fill_ratio + BROADCAST_MEMORY_RATIO).min(MAX_MEMORY_FILL_RATIO);
+    nodes.iter().map(|node| (node.memory_bytes as f64 * free_ratio) as u64).fold(u64::MAX, u64::min)
+}
+
 fn compute_shares(byte_counts: impl Iterator<Item = u64> + Clone) -> Vec<f32> {
     let total_bytes = byte_counts.clone().sum::<u64>().max(1) as f64;
     byte_counts.map(|bytes| (bytes as f64 / total_bytes) as f32).collect()

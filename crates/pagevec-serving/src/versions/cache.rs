@@ -48,6 +48,8 @@ pub struct Prepare {
     pub schema: Schema,
     pub manifest_id: ArtifactId,
     pub derivation: Derivation,
+    /// The manifests of earlier requests that no job uses any more.
+    pub released_manifest_ids: Vec<ArtifactId>,
 }
 
 /// How a manifest follows from another one.
@@ -166,7 +168,7 @@ impl VersionCache {
 
     /// Loads the manifest of `request` as the candidate of its namespace.
     pub async fn load_candidate(&self, request: Prepare) -> Result<Arc<LoadedIndex>> {
-        let Prepare { namespace, schema, manifest_id, derivation } = request;
+        let Prepare { namespace, schema, manifest_id, derivation, .. } = request;
         let namespace = self.namespaces.open(&namespace)?;
         let index = self.load_index(&namespace, &schema, Some(manifest_id), Some(derivation)).await?;
         self.set_candidate(&namespace, index.clone());

@@ -6,11 +6,12 @@ use pagevec_catalog::Pin;
 use pagevec_error::{Result, catch_panic};
 use pagevec_index::Extent;
 use pagevec_storage::{Retention, SingleFlight};
+use rustc_hash::FxHashMap;
 
 use super::cache::VersionCache;
 use super::detached_load::join_detached_load;
 use super::load_limits::BytePermit;
-use super::loaded::LoadedVersion;
+use super::loaded::{LoadedVersion, ReservedBasis, ReservedTop};
 use crate::memory_pool::{MemoryClass, MemoryReservation};
 use crate::namespace::Namespace;
 use crate::segments::{NamespaceKey, PageKey, PageLoader, SegmentsConfig};
@@ -71,6 +72,22 @@ impl VersionCache {
         std::mem::replace(&mut self.page_loader, private_loader.into())
     }
 
+    /// Charges all of `tops` to this loader, because those that the current version shares can outlast it.
+    fn replace_reservations(&self, tops: &mut [Arc<ReservedTop>]) {
+        let (cache, mut bases) = (&self.page_loader.cache, FxHashMap::default());
+        for reserved in tops {
+            let basis = reserved.basis.as_deref().map(|ReservedBasis { basis, .. }| {
+                let reserve_basis = || {
+                    let _reservation = cache.reserve(basis.get_memory_bytes() as u64);
+                    Arc::new(ReservedBasis { basis: basis.clone(), _reservation })
+                };
+                bases.entry(Arc::as_ptr(basis)).or_insert_with(reserve_basis).clone()
+            });
+            let _reservation = cache.reserve(reserved.top.get_memory_bytes() as u64);
+            *reserved = Arc::new(ReservedTop { top: reserved.top.clone(), basis, _reservation });
+        }
+    }
+
     /// `namespace` must be private to this load, because a page must not share the reservations of another version.
     async fn read_pinned_version(
         mut self,
@@ -84,14 +101,17 @@ impl VersionCache {
         let stored_bytes: u64 = top_lengths.chain(head.log.iter().map(|entry| entry.index_length)).sum();
         let limit = &self.page_loader.load_limits.pinned_versions;
         let permit = limit.acquire_bytes(&namespace.name, LOAD_COPY_COUNT * stored_bytes).await;
+        let current = self.get_loaded_version(&*self.namespaces.open(&namespace.name)?);
+        let current_indexes = Vec::from_iter(current.map(|current| current.index.clone()));
         let page_loader = self.detach_page_loader();
         let load = async move {
             let schema =
                 head.schema.as_ref().ok_or_else(|| create_missing_namespace_error(&namespace.name))?;
-            let (index, (log, log_indexes)) = futures::try_join!(
-                self.create_index(&namespace, schema, head.get_manifest_id(), manifest, Vec::new()),
+            let (mut index, (log, log_indexes)) = futures::try_join!(
+                self.create_index(&namespace, schema, head.get_manifest_id(), manifest, current_indexes),
                 self.load_log(&namespace, &head.log, None)
             )?;
+            self.replace_reservations(&mut Arc::get_mut(&mut index).expect("the index is new").tops);
             let memory_bytes = self.page_loader.cache.get_usage().reserved_bytes;
             Result::<_>::Ok((LoadedVersion { head, index, log, log_indexes }, memory_bytes))
         };
