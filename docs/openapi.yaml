@@ -401,6 +401,10 @@ paths:
                   items: {type: string}
                   description: The digests that get receipts, as 32 hexadecimal digits. By default, those of the first 256 parts
                 reimport_after: {type: integer, description: Confirms a repetition if it is the version of the latest matching receipt}
+                distinct_names:
+                  type: array
+                  items: {type: string}
+                  description: Attributes of the import that, if new, must differ from all others in more than case and punctuation
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}

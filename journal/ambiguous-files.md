@@ -11,7 +11,7 @@ Each is an error that names the cause. A reinterpretation would change ids or ve
 
 | Question | Options | Choice |
 |---|---|---|
-| Undeclared dates | Infer `datetime`: `01/02/2020` has two readings. A warning: the type is permanent before anyone reads it. Only CSV: pandas keeps such dates as strings in JSON and Parquet | Refuse in every format but exports. ISO 8601 stays text, because it sorts correctly |
+| Undeclared dates | Infer `datetime`: `01/02/2020` has two readings. A warning: the type is permanent before anyone reads it. Only CSV: pandas keeps such dates as strings in JSON and Parquet | Refuse in every format but exports. ISO 8601 first stayed text, which [was wrong](bugs/iso-dates-stay-strings.md) |
 | No final line break | Always refuse: RFC 4180 permits it, and so do many load files | Refuse only if the last cell can be the start of a longer one |
 | Empty files | Permit every name of Spark: a failed copy truncates those too | Permit only partition 0 |
 | Near-equal names | Map them to the existing attribute: `a` and `A` can be two columns | Refuse unless a header or a row has both, or `--schema` declares the new one |

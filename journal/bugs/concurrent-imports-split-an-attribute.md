@@ -1,13 +1,13 @@
 # Concurrent imports split an attribute
 
-Open.
-
 **Found by.** A model tester of the clients.
 
 **Symptom.** Two volumes that were imported at once created `privileged` and `Privileged`, so a privileged row passed `NotEq true`.
 
-**Cause.** The command compares its names with the schema at its start, and the commit does not repeat that.
+**Cause.** The command compared its names with the schema at its start, and the commit did not repeat that.
 
-**Option not tried.** Comparing them again before the commit, with the schemas of the committed imports too.
+**Fix.** The commit request lists the undeclared new attributes. The swap that commits the import compares them with the namespace and its committed imports. A second comparison by the command would leave a race.
 
-**Test.** `test_concurrent_imports_do_not_split_an_attribute`, an expected failure.
+**Cost.** One field of a request, and none in the bucket. The refused import has already uploaded its rows.
+
+**Tests.** `overlapping_imports_do_not_split_an_attribute`, `test_concurrent_imports_do_not_split_an_attribute`.

@@ -8,6 +8,8 @@ Open.
 
 **Cause.** [The analyzer](../analyzer-revisions.md) normalizes each word after the segmentation, so that `Acme™` matches `Acme`.
 
+**Option rejected.** Normalizing before the segmentation makes `liability¹` the word `liability1`. A zero-width space is the only word boundary of much Thai and Khmer text.
+
 **Option not tried.** A further revision that indexes both forms where they differ.
 
 **Test.** `test_a_word_with_a_subscript_matches_its_normal_form`, an expected failure.

@@ -42,7 +42,6 @@ def test_the_same_ids_with_other_vectors_keep_a_delete(cluster, tmp_path, first_
         raise ImportRestoredDeletedRow
 
 
-@pytest.mark.xfail(raises=ImportsSplitAnAttribute, strict=True)
 def test_concurrent_imports_do_not_split_an_attribute(cluster, tmp_path):
     node, commands = cluster.start_node("query"), []
     # Without an indexer, neither import is published before the other has read the schema.
@@ -64,7 +63,6 @@ def test_concurrent_imports_do_not_split_an_attribute(cluster, tmp_path):
         raise ImportsSplitAnAttribute
 
 
-@pytest.mark.xfail(raises=GroupedNumberBecameFraction, strict=True)
 def test_a_point_that_groups_thousands_in_a_tsv_file_is_no_fraction(cluster, tmp_path):
     node = cluster.start_node("all")
     is_imported = import_file(node, tmp_path / "rows.tsv", "vector\tamount\n[1,2]\t1.500\n[1,3]\t999\n")

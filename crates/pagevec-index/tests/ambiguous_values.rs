@@ -26,6 +26,14 @@ fn a_year_has_four_digits() {
 }
 
 #[test]
+fn an_integer_with_the_digits_of_a_date_and_a_time_is_refused() {
+    for number in [json!(20_200_102_103_000i64), json!(19_991_231_000_000.0), json!(99_991_231_235_959i64)] {
+        assert!(convert_datetime(&number).unwrap_err().message.contains("YYYYMMDDhhmmss"), "{number}");
+    }
+    assert_eq!(convert_datetime(&json!(32_503_680_000_000i64)).unwrap(), "3000-01-01T00:00:00.000Z");
+}
+
+#[test]
 fn integers_that_are_probably_not_milliseconds_are_refused() {
     let numbers =
         json!([1_735_689_600, 1_735_689_600.0, -315_619_200, 253_402_300_799i64, 20_250_101, 45_658, 2025]);

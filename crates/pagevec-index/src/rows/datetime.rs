@@ -42,6 +42,11 @@ pub(super) fn has_submilliseconds(text: &str) -> bool {
     fraction.bytes().take_while(u8::is_ascii_digit).skip(3).any(|digit| digit != b'0')
 }
 
+/// Returns whether the digits of `number` are a valid `YYYYMMDDhhmmss`. As Unix milliseconds, those are after the year 2286.
+pub(super) fn has_datetime_digits(number: i64) -> bool {
+    number >= 10_000_000_000_000 && NaiveDateTime::parse_from_str(&number.to_string(), "%Y%m%d%H%M%S").is_ok()
+}
+
 /// Returns the date and time that start `text`, and the remainder.
 fn parse_local_time(text: &str) -> Option<(NaiveDateTime, &str)> {
     let (date, remainder) = NaiveDate::parse_and_remainder(text, "%Y-%m-%d").ok()?;

@@ -9,7 +9,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, Serialize};
 use uuid::Uuid;
 
-use super::datetime::{format_datetime, parse_datetime};
+use super::datetime::{format_datetime, has_datetime_digits, parse_datetime};
 use super::{InvalidInput, abbreviate_text, ensure_input};
 
 /// Years 0000 to 9999, which ISO 8601 represents without an extension.
@@ -204,6 +204,12 @@ impl Value {
                     !AMBIGUOUS_DATETIME_RANGES.iter().any(|range| range.contains(&ms)),
                     "the unit of datetime {ms} is ambiguous: as Unix milliseconds it is {}; convert seconds to \
                      milliseconds, or write the datetime in ISO 8601",
+                    format_datetime(ms)
+                );
+                ensure_input!(
+                    !has_datetime_digits(ms),
+                    "datetime {ms} is ambiguous: it has the form YYYYMMDDhhmmss, but as Unix milliseconds it is {}; \
+                     write the datetime in ISO 8601",
                     format_datetime(ms)
                 );
                 Some(Self::Datetime(ms))

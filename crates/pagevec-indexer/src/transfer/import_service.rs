@@ -65,6 +65,10 @@ pub struct CommitImportRequest {
     pub content_digests: Option<BTreeSet<ContentDigest>>,
     /// Confirms a repetition, if it is the version of the latest matching receipt.
     pub reimport_after: Option<u64>,
+    /// The commit fails if one of these attributes of the import is new, and the namespace or a committed import has one
+    /// that differs from it only in case or punctuation.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub distinct_names: BTreeSet<String>,
 }
 
 /// The result of [`ImportService::find_receipts`].
@@ -322,7 +326,8 @@ impl ImportService {
         request: CommitImportRequest,
         identity: Option<WriteIdentity>,
     ) -> Result<()> {
-        let CommitImportRequest { part_count, on_conflict, content_digests, reimport_after } = request;
+        let CommitImportRequest { part_count, on_conflict, content_digests, reimport_after, distinct_names } =
+            request;
         let control = async {
             let mut content = ImportContent::default();
             if let ImportStatus::Uploading { part_indexes } = self.get_import(name, job_id).await? {
@@ -344,6 +349,7 @@ impl ImportService {
                 conflict_policy: on_conflict,
                 content,
                 reimport_after,
+                distinct_names,
             })
         };
         let (control, client) = (control.await, &self.catalog.commit_client);

@@ -37,7 +37,7 @@ async fn commit_confirmed_import(node: &Node, job_id: u64, part_count: u32, on_c
     let Err(error) = node.commit_import(&SCOPE, job_id, part_count, on_conflict).await else { return };
     assert_eq!(error.code, ErrorCode::RepeatedImport, "{error}");
     let reimport_after = error.message.rsplit(' ').next().unwrap().parse().ok();
-    let request = CommitImportRequest { part_count, on_conflict, reimport_after, content_digests: None };
+    let request = CommitImportRequest { part_count, on_conflict, reimport_after, ..Default::default() };
     node.get_import_service().commit_import(NAME, job_id, request, None).await.unwrap();
 }
 

@@ -1,5 +1,7 @@
 //! The state transitions of an import before its publication.
 
+use std::collections::BTreeSet;
+
 use pagevec_catalog::ImportRecovery;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Schema, SchemaUpdate, WriteRequest};
@@ -162,6 +164,7 @@ pub(super) fn commit_client_import(
     job_id: u64,
     part_count: u32,
     conflict_policy: ConflictPolicy,
+    distinct_names: &BTreeSet<String>,
     now_ms: u64,
 ) -> Result<()> {
     let is_committed = is_import_committed(head, job_id)?;
@@ -175,9 +178,21 @@ pub(super) fn commit_client_import(
         _ if find_import(head, job_id)?.copy.is_some() => {
             "belongs to a copy, which only its own request commits".into()
         }
-        _ => return commit_import(head, job_id, part_count, conflict_policy, now_ms).map(drop),
+        _ => {
+            check_distinct_names(head, job_id, distinct_names)?;
+            return commit_import(head, job_id, part_count, conflict_policy, now_ms).map(drop);
+        }
     };
     Err(Error::new(ErrorCode::Conflict, format!("import {job_id} {problem}")))
+}
+
+/// Fails if an attribute of the import `job_id` in `names` resembles one of the namespace or of a committed import.
+fn check_distinct_names(head: &Head, job_id: u64, names: &BTreeSet<String>) -> Result<()> {
+    let future = merge_pending_schemas(head)?;
+    let schemas = future.as_ref().or(head.schema.as_ref()).zip(find_import(head, job_id)?.schema.as_ref());
+    let Some((current, imported)) = schemas else { return Ok(()) };
+    let mut names = imported.attributes.keys().filter(|name| names.contains(*name));
+    Ok(names.try_for_each(|name| current.check_distinct_name(name))?)
 }
 
 /// Makes the build of an import start again from its parts, from `version` on.

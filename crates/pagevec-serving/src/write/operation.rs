@@ -102,6 +102,8 @@ pub enum Control {
         content: ImportContent,
         /// Confirms a repetition, if it is the version of the latest receipt that `content` matches.
         reimport_after: Option<u64>,
+        /// The attributes of the import that must not resemble another one of the namespace.
+        distinct_names: BTreeSet<String>,
     },
     /// Gives an import that replaces no row [`ConflictPolicy::Fail`], so that writes can rely on the visible rows.
     MarkImportAdditive {
@@ -260,8 +262,8 @@ impl Control {
                 }
                 admit_import_schemas(head, *job_id, now_ms)?;
             }
-            Self::CommitImport { job_id, part_count, conflict_policy, .. } => {
-                commit_client_import(head, *job_id, *part_count, *conflict_policy, now_ms)?;
+            Self::CommitImport { job_id, part_count, conflict_policy, distinct_names, .. } => {
+                commit_client_import(head, *job_id, *part_count, *conflict_policy, distinct_names, now_ms)?;
             }
             Self::MarkImportAdditive { job_id } | Self::RestartImport { job_id } => {
                 let kind = head.jobs.iter_mut().find(|job| job.id == *job_id).map(|job| &mut job.kind);

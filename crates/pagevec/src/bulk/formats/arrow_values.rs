@@ -10,6 +10,7 @@ use half::f16;
 use pagevec_index::{AttributeType, ScalarType, Uuid, Value};
 
 use super::spark::SparkMetadata;
+use super::text_values::keeps_all_digits;
 
 const MS_PER_DAY: i64 = 86_400_000;
 
@@ -91,10 +92,9 @@ fn parse_decimal(text: &str) -> anyhow::Result<Value> {
         let integer = whole.parse().map(Value::Int).or_else(|_| whole.parse().map(Value::Uint));
         return Ok(integer.or_else(|_| Value::parse_float(whole))?);
     }
-    // A decimal that was converted from a float has its shortest digits, or its rounded ones.
     let (number, text) = (text.parse::<f64>()?, text.trim_end_matches('0'));
     ensure!(
-        text == number.to_string() || text == format!("{number:.*}", fraction.len()),
+        keeps_all_digits(number, text),
         "the decimal {text} has more digits than a float can hold; cast its column to a float or a string"
     );
     Ok(Value::Float(number))

@@ -33,7 +33,7 @@ pub use self::options::*;
 pub use self::parquet::read_manifest;
 pub use self::spark::is_spark_file;
 pub use self::text::get_excerpt;
-pub use self::text_values::parse_json_value;
+pub use self::text_values::{keeps_all_digits, parse_json_value};
 use super::input::InputFile;
 
 /// The approximate size of a chunk, and so of an uploaded part.

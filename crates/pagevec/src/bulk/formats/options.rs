@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pagevec_index::{ID_FIELD, VECTOR_FIELD};
+use pagevec_index::{ID_FIELD, VECTOR_FIELD, normalize_name};
 
 use super::Format;
 use super::separators::parse_separator;
@@ -60,12 +60,6 @@ pub enum CellSpaces {
 }
 
 pub type ColumnNames = BTreeSet<String>;
-
-/// Removes the case, the Unicode form, the punctuation and the spaces from a column name.
-pub fn normalize_name(name: &str) -> String {
-    let name = icu_normalizer::ComposingNormalizerBorrowed::new_nfkc().normalize(name);
-    name.replace(|character: char| !character.is_alphanumeric(), "").to_lowercase()
-}
 
 /// Whether two column names differ at most as `id` and `_ID`, or `Date Sent` and `DATESENT` do.
 pub fn is_similar_name(left: &str, right: &str) -> bool {

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use arrow_schema::{DataType, Field, TimeUnit};
+use bytes::Buf;
 use pagevec_index::SchemaUpdate;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_schema};
 use parquet::basic::Type as PhysicalType;
-use parquet::file::metadata::FileMetaData;
+use parquet::file::metadata::{ColumnChunkMetaData, FileMetaData, ParquetMetaData};
+use parquet::file::reader::ChunkReader;
 use serde::Deserialize;
 
 use super::parquet_batches::read_batches;
@@ -20,6 +22,11 @@ use crate::bulk::input::InputFile;
 use crate::bulk::manifest::{ExportOrigin, FileManifest, SINCE_VERSION_KEY, find_metadata};
 use crate::bulk::protocol::{PARQUET_SCHEMA_KEY, WireSchema};
 
+/// The end of one file and the start of the next.
+const FILE_BOUNDARY: &[u8] = b"PAR1PAR1";
+/// The length of the footer, and the magic bytes.
+const TRAILER_BYTES: u64 = 8;
+
 pub fn open_parquet(
     file: InputFile,
     options: &ReadOptions,
@@ -27,6 +34,7 @@ pub fn open_parquet(
 ) -> anyhow::Result<(FileHeader, ChunkTasks)> {
     let source = ReadAheadSource::new(file.clone());
     let footer = read_footer(&source)?;
+    check_not_concatenated(&source, &file, footer.metadata())?;
     let metadata = footer.metadata().file_metadata();
     let manifest = FileManifest::from_metadata(metadata);
     anyhow::ensure!(
@@ -51,6 +59,37 @@ pub fn open_parquet(
 pub fn read_manifest(file: &InputFile) -> anyhow::Result<Option<FileManifest>> {
     let footer = read_footer(&ReadAheadSource::new(file.clone()))?;
     Ok(FileManifest::from_metadata(footer.metadata().file_metadata()))
+}
+
+/// Fails for the output of `cat a.parquet b.parquet`. Its footer is that of `b`, whose offsets address the pages of `a`.
+fn check_not_concatenated(
+    source: &ReadAheadSource,
+    file: &InputFile,
+    metadata: &ParquetMetaData,
+) -> anyhow::Result<()> {
+    let footer_bytes = source.get_bytes(file.size - TRAILER_BYTES, size_of::<u32>())?.get_u32_le();
+    let footer_offset = file.size.saturating_sub(TRAILER_BYTES + u64::from(footer_bytes));
+    let column_ends = metadata.row_groups().iter().flat_map(|group| group.columns()).map(get_end_offset);
+    // All earlier files fit into the bytes that the footer does not account for. Most writers leave none.
+    let unreferenced_bytes = footer_offset.saturating_sub(column_ends.max().unwrap_or(0));
+    for start in (0..unreferenced_bytes).step_by(file.get_buffer_bytes()) {
+        let end = unreferenced_bytes.min(start + file.get_buffer_bytes() as u64) + FILE_BOUNDARY.len() as u64;
+        ensure!(
+            memchr::memmem::find(&file.read_range(start..end)?, FILE_BOUNDARY).is_none(),
+            "the file is a concatenation of Parquet files, and its footer describes only the last; import the \
+             original files"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the offset after the pages and the offset index of `column`.
+fn get_end_offset(column: &ColumnChunkMetaData) -> u64 {
+    let page_offset = column.dictionary_page_offset().filter(|&offset| offset > 0);
+    let page_end = page_offset.unwrap_or(column.data_page_offset()).saturating_add(column.compressed_size());
+    let index_end = (column.offset_index_offset().unwrap_or(0))
+        .saturating_add(column.offset_index_length().unwrap_or(0).into());
+    page_end.max(index_end).max(0) as u64
 }
 
 /// Requests the types of [`restore_times`].

@@ -13,6 +13,15 @@ pub fn parse_json_value(text: &str) -> anyhow::Result<Option<Value>> {
     Ok(Value::from_json(&serde_json::from_str::<ExactJson>(text)?.0)?)
 }
 
+/// Returns whether `number` has every digit of `text`, a decimal without an exponent. One that was converted from a float
+/// has its shortest digits, or its rounded ones.
+pub fn keeps_all_digits(number: f64, text: &str) -> bool {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let fraction = fraction.trim_end_matches('0');
+    let text = if fraction.is_empty() { whole } else { &text[..whole.len() + 1 + fraction.len()] };
+    text == number.to_string() || text == format!("{number:.*}", fraction.len())
+}
+
 /// Parses `[1, 2]`, NumPy's `[1. 2.]`, PostgreSQL's `{1,2}`, a bare `1,2`, or base64 as in a write.
 pub fn parse_vector_text(text: &str) -> anyhow::Result<Vec<f32>> {
     let text = text.trim();

@@ -1,6 +1,6 @@
 //! Validates chunks in order, against the flags and the growing schema.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
@@ -11,9 +11,10 @@ use rustc_hash::FxHashMap;
 
 use super::column_checks::{NewAttributes, infer_datetime_types};
 use super::distinct_ids::{DEFAULT_ID_MEMORY_BYTES, DistinctIdCounter};
+use super::integer_checks::{UnixTimeColumns, check_divided_fractions, check_numeric_datetimes};
 use super::partitions::Partitions;
 use super::row_numbers::RowNumbering;
-use super::text_types::{DecimalPointColumns, convert_texts};
+use super::text_types::{PointUsages, convert_texts};
 use super::types::TypeOptions;
 use crate::bulk::formats::{Chunk, ColumnNames, FileHeader, ReadOptions};
 use crate::bulk::input::InputFile;
@@ -25,6 +26,8 @@ pub struct Part {
     pub rows: RowBatch,
     /// The schema that covers this part and all earlier ones, without the attributes that only the namespace defines.
     pub schema: Schema,
+    /// See [`pagevec_node::CommitImportRequest::distinct_names`]. It covers the earlier parts too.
+    pub distinct_names: BTreeSet<String>,
     /// Whether the ids are row numbers that no flag asked for.
     pub has_implicit_ids: bool,
     pub input_bytes: u64,
@@ -45,6 +48,7 @@ impl Part {
         Self {
             rows,
             schema,
+            distinct_names: BTreeSet::new(),
             has_implicit_ids: false,
             input_bytes,
             file_index: 0,
@@ -62,7 +66,8 @@ struct FileState {
     is_export: bool,
     /// The attributes that its header lists.
     header_names: ColumnNames,
-    decimal_point_columns: DecimalPointColumns,
+    point_usages: PointUsages,
+    unix_time_columns: UnixTimeColumns,
     has_rows: bool,
 }
 
@@ -124,7 +129,8 @@ impl PartBuilder {
                 .iter()
                 .map(|name| options.get_attribute_name(name).into())
                 .collect(),
-            decimal_point_columns: DecimalPointColumns::new(),
+            point_usages: PointUsages::new(),
+            unix_time_columns: UnixTimeColumns::new(),
             has_rows: false,
         });
         Ok(Self {
@@ -162,7 +168,10 @@ impl PartBuilder {
             self.inherited_attributes
                 .retain(|name, attribute| declared.attributes.get(name) != Some(attribute));
         }
-        convert_texts(&mut chunk, self.schema.as_ref(), &self.types, &mut file.decimal_point_columns)?;
+        if chunk.is_untyped && self.schema.is_none() && self.types.schema.typed.dimension.is_none() {
+            check_divided_fractions(&chunk)?;
+        }
+        convert_texts(&mut chunk, self.schema.as_ref(), &self.types, &mut file.point_usages)?;
         let mut types = self.types.choose_types(
             self.schema.as_ref(),
             std::mem::take(&mut chunk.schema),
@@ -174,6 +183,7 @@ impl PartBuilder {
         self.partitions.add_attributes(path, &mut chunk, &self.options, &types, &self.types.schema.typed)?;
         if !file.is_export {
             infer_datetime_types(&chunk.rows.attributes, &mut types);
+            check_numeric_datetimes(&chunk, &types, &self.types, &mut file.unix_time_columns)?;
             self.new_attributes.check_chunk(
                 &chunk,
                 &file.header_names,
@@ -218,6 +228,7 @@ impl PartBuilder {
         Ok(Some(Part {
             rows: request.upserts,
             schema,
+            distinct_names: self.new_attributes.distinct_names.clone(),
             has_implicit_ids,
             input_bytes,
             file_index,
@@ -258,6 +269,9 @@ fn suggest_flags(message: &str, types: &TypeOptions) -> &'static str {
         }
         _ if message.contains("expected an ISO") => {
             " (see --schema and --datetime-format, or --datetime-unit for a Unix time)"
+        }
+        _ if message.contains("YYYYMMDDhhmmss") => {
+            " (see --datetime-format %Y%m%d%H%M%S and --datetime-unit)"
         }
         _ if message.contains("datetime") => " (see --schema and --datetime-unit)",
         _ if message.contains("attribute") => " (see --schema and --exclude-column)",

@@ -1,6 +1,7 @@
 //! Expands the command's paths and URLs into files.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use anyhow::{Context, ensure};
 use pagevec_storage::ObjectEntry;
@@ -97,7 +98,7 @@ fn is_job_marker(path: &str) -> bool {
 }
 
 pub fn resolve_local_path(location: &str, table_check: TableCheck) -> anyhow::Result<Vec<InputFile>> {
-    let root = std::path::Path::new(location);
+    let root = Path::new(location);
     let canonical_root = root.canonicalize().with_context(|| format!("cannot open {location}"))?;
     check_local_ancestors(&canonical_root, table_check)?;
     // A symbolic link can lead out of a table. The components before a `..` are not ancestors of `root`.
@@ -115,19 +116,22 @@ pub fn resolve_local_path(location: &str, table_check: TableCheck) -> anyhow::Re
         "{location} holds the unfinished output of a job; pass its parent directory"
     );
     let mut paths = Vec::new();
-    let is_ignored = |path: &std::path::Path| {
+    let is_ignored = |path: &Path| {
         path.strip_prefix(root).is_ok_and(|relative_path| is_ignored_path(&relative_path.to_string_lossy()))
     };
-    for entry in
-        WalkDir::new(location).follow_links(true).into_iter().filter_entry(|entry| !is_ignored(entry.path()))
-    {
+    let mut entries = WalkDir::new(location).follow_links(true).into_iter();
+    while let Some(entry) = entries.next() {
         let entry = match entry {
-            // A link is resolved before the filter applies.
             Err(error) if error.path().is_some_and(is_ignored) => continue,
             entry => entry.with_context(|| format!("cannot list {location}"))?,
         };
-        if !entry.file_type().is_dir() {
-            let path = entry.path();
+        let (path, is_directory) = (entry.path(), entry.file_type().is_dir());
+        if is_ignored(path) {
+            paths.push(path.to_string_lossy().into_owned());
+            if is_directory && !may_name_data(&entry.file_name().to_string_lossy()) {
+                entries.skip_current_dir();
+            }
+        } else if !is_directory {
             paths.push(path.to_str().with_context(|| format!("the path {path:?} is not UTF-8"))?.to_owned());
         }
     }
@@ -155,14 +159,56 @@ fn is_ignored_path(relative_path: &str) -> bool {
     relative_path.split('/').find(|name| is_hidden_path(name)).is_some_and(|name| !is_table_log(name))
 }
 
+/// Returns whether a user can have given `name` to data. People also start names with `_`, to sort them first.
+fn may_name_data(name: &str) -> bool {
+    !name.starts_with('.') && name != "_temporary" && !is_job_marker(name)
+}
+
+/// Names the hidden files and directories among `skipped_paths`. Fails if one can hold rows of the same table as
+/// `data_paths`. All paths are relative to `directory`.
+fn check_skipped_paths(directory: &str, skipped_paths: &[&str], data_paths: &[&str]) -> anyhow::Result<()> {
+    let extensions = BTreeSet::from_iter(data_paths.iter().filter_map(|path| Path::new(path).extension()));
+    let mut paths_by_root = BTreeMap::<_, Vec<_>>::new();
+    for path in skipped_paths.iter().map(|path| path.trim_start_matches('/')) {
+        let visible_length: usize =
+            path.split_inclusive('/').take_while(|name| !is_hidden_path(name)).map(str::len).sum();
+        let root_length = path[visible_length..].find('/').map_or(path.len(), |index| visible_length + index);
+        paths_by_root.entry(&path[..root_length]).or_default().push(&path[visible_length..]);
+    }
+    let directory = directory.trim_end_matches('/');
+    for (root, paths) in paths_by_root {
+        if is_job_marker(root) || Path::new(root).ends_with("_SUCCESS") {
+            continue;
+        }
+        // A directory with a log is a table of its own.
+        let is_log = |name| is_table_log(name) || name == "_spark_metadata";
+        let has_log = paths.iter().any(|path| path.split('/').nth(1).is_some_and(is_log));
+        let is_data = |path: &&str| {
+            path.split('/').all(may_name_data)
+                && Path::new(path).extension().is_some_and(|extension| extensions.contains(extension))
+        };
+        ensure!(
+            has_log || !paths.iter().any(is_data),
+            "{directory}/{root} can hold rows, but Spark and Hadoop skip names that start with _; name the files and \
+             directories to import, or rename it: without the _ to import it, or with a leading . to skip it"
+        );
+        eprint_line!("skipping {directory}/{root}, because its name starts with . or _");
+    }
+    Ok(())
+}
+
 fn select_data_files<T>(
     directory: &str,
     mut entries: Vec<T>,
     get_relative_path: impl Fn(&T) -> &str,
 ) -> anyhow::Result<Vec<T>> {
-    entries.retain(|entry| !is_ignored_path(get_relative_path(entry)));
+    let skipped_entries =
+        Vec::from_iter(entries.extract_if(.., |entry| is_ignored_path(get_relative_path(entry))));
     check_table_log(directory, entries.iter().flat_map(|entry| get_relative_path(entry).split('/')))?;
     ensure!(!entries.is_empty(), "{directory} has no files, apart from names that start with . or _");
+    let [skipped_paths, data_paths] =
+        [&skipped_entries, &entries].map(|entries| Vec::from_iter(entries.iter().map(&get_relative_path)));
+    check_skipped_paths(directory, &skipped_paths, &data_paths)?;
     entries.sort_by(|left, right| {
         alphanumeric_sort::compare_str(get_relative_path(left), get_relative_path(right))
     });

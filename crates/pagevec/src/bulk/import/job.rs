@@ -214,11 +214,12 @@ impl ImportJob {
     ) -> anyhow::Result<(CommitImportRequest, usize)> {
         let progress = &start_progress_bar("uploading", BYTES_TEMPLATE, total_bytes);
         let (mut schema, mut row_count) = (self.initial_schema.clone(), 0);
-        let mut on_conflict = ConflictPolicy::Replace;
+        let (mut on_conflict, mut distinct_names) = (ConflictPolicy::Replace, BTreeSet::new());
         let batches = parts.and_then(|part| {
             if part.has_implicit_ids {
                 on_conflict = ConflictPolicy::Fail;
             }
+            distinct_names.clone_from(&part.distinct_names);
             row_count += part.rows.len();
             let has_new_types = std::mem::replace(&mut schema, part.schema.clone()) != part.schema;
             async move {
@@ -250,7 +251,7 @@ impl ImportJob {
             stored_row_count == row_count,
             "the nodes have stored {stored_row_count} of {row_count} rows"
         );
-        Ok((CommitImportRequest { part_count, on_conflict, ..Default::default() }, row_count))
+        Ok((CommitImportRequest { part_count, on_conflict, distinct_names, ..Default::default() }, row_count))
     }
 
     async fn upload_part(

@@ -35,12 +35,15 @@ pub fn is_empty_cell(text: &str) -> bool {
     ["", "{}", "[]", "()", "set()"].contains(&text) || is_placeholder(text)
 }
 
+pub fn is_list_cell(text: &str) -> bool {
+    BRACKETED_LIST.is_match(text) && !BRACED_GUID.is_match(text)
+}
+
 /// Returns the index of a list, if all `texts` that are not empty are lists, or half are and one has several elements.
 /// Such a column can be text too.
 pub fn find_ambiguous_list(texts: &[&str]) -> Option<usize> {
-    let is_list = |text: &str| BRACKETED_LIST.is_match(text) && !BRACED_GUID.is_match(text);
     let cells = texts.iter().enumerate().filter(|(_, text)| !is_empty_cell(text));
-    let (lists, others): (Vec<_>, Vec<_>) = cells.partition(|(_, text)| is_list(text));
+    let (lists, others): (Vec<_>, Vec<_>) = cells.partition(|(_, text)| is_list_cell(text));
     let list = lists.iter().find(|(_, text)| others.is_empty() || text.contains(','))?;
     (lists.len() >= others.len()).then_some(list.0)
 }

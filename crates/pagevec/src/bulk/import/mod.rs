@@ -11,6 +11,7 @@ mod commit_logs;
 mod datetime_format;
 mod distinct_ids;
 mod files;
+mod integer_checks;
 mod job;
 mod list_cells;
 mod partitions;

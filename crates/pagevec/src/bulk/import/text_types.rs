@@ -1,6 +1,6 @@
 //! Gives types to values that are stored as text: all of a CSV file, and strings that `--schema` declares otherwise.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{bail, ensure};
 use pagevec_index::{AttributeType, Attributes, ID_FIELD, IdType, RowId, ScalarType, Schema, Value};
@@ -9,13 +9,26 @@ use super::ambiguous_numbers::{find_ambiguous_cell, may_group_by_point};
 use super::datetime_format::parse_formatted_datetime;
 use super::list_cells::{find_ambiguous_list, parse_python_list};
 use super::types::TypeOptions;
-use crate::bulk::formats::{Chunk, get_excerpt, parse_json_value};
+use crate::bulk::formats::{Chunk, get_excerpt, keeps_all_digits, parse_json_value};
 
 /// From here on, a float is the nearest one to several integers.
 const MIN_ROUNDED_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
-/// The columns of one file in which a number such as `0.25` has shown that the point does not separate thousands.
-pub type DecimalPointColumns = BTreeSet<String>;
+/// Below this, a float keeps the four decimal places of an amount, and a longer fraction is the expansion of a quotient.
+const MIN_ROUNDED_AMOUNT: f64 = MIN_ROUNDED_INTEGER / (1 << 14) as f64;
+
+/// What the numbers in each column of one file have shown so far.
+pub type PointUsages = BTreeMap<String, PointUsage>;
+
+#[derive(Default)]
+pub struct PointUsage {
+    /// A number such as `0.25` shows that the point does not separate thousands.
+    has_fraction: bool,
+    /// A writer of three decimal places would have written `999.000`.
+    has_integer: bool,
+    /// The location and the text of the first number such as `1.500`.
+    first_grouped: Option<(String, String)>,
+}
 
 /// Parses a number or a boolean whose type is certain, so `007` is 7.
 pub fn parse_scalar(text: &str, scalar: ScalarType) -> Option<Value> {
@@ -44,7 +57,7 @@ pub fn convert_texts(
     chunk: &mut Chunk,
     schema: Option<&Schema>,
     options: &TypeOptions,
-    decimal_point_columns: &mut DecimalPointColumns,
+    point_usages: &mut PointUsages,
 ) -> anyhow::Result<()> {
     let declared = &options.schema.typed.attributes;
     let mut names = BTreeSet::from_iter(declared.keys().map(String::as_str));
@@ -54,12 +67,15 @@ pub fn convert_texts(
     for name in Vec::from_iter(names.into_iter().map(str::to_owned)) {
         let known = declared.get(&name).or_else(|| schema?.attributes.get(&name));
         let known_type = known.map(|attribute| attribute.attribute_type);
-        let may_be_grouped = match known_type.map(|known| known.scalar) {
+        let may_be_misread = match known_type.map(|known| known.scalar) {
             Some(ScalarType::Float) => !declared.contains_key(&name),
             scalar => matches!(scalar, None | Some(ScalarType::Int | ScalarType::Uint)),
         };
-        if chunk.may_have_decimal_comma && may_be_grouped && !decimal_point_columns.contains(&name) {
-            check_points(chunk, &name, decimal_point_columns)?;
+        if chunk.is_untyped && may_be_misread {
+            let usage = point_usages.entry(name.clone()).or_default();
+            usage.has_integer |= known_type.is_some_and(|known| known.scalar != ScalarType::Float);
+            check_points(chunk, &name, usage)?;
+            check_decimal_digits(chunk, &name)?;
         }
         match known_type {
             None => infer_column(chunk, &name)?,
@@ -82,28 +98,53 @@ pub fn convert_texts(
     check_padded_cells(chunk)
 }
 
-/// Fails if column `name` has only numbers, and each of their points can separate thousands.
-fn check_points(
-    chunk: &Chunk,
-    name: &str,
-    decimal_point_columns: &mut DecimalPointColumns,
-) -> anyhow::Result<()> {
-    let mut first_grouped = None;
+/// Fails if column `name` has only numbers, each of their points can separate thousands, and the delimiter or an integer
+/// suggests that they do.
+fn check_points(chunk: &Chunk, name: &str, usage: &mut PointUsage) -> anyhow::Result<()> {
     for (index, text) in list_cells(&chunk.rows.attributes, name) {
-        if may_group_by_point(text) {
-            first_grouped.get_or_insert((index, text));
+        if usage.has_fraction {
+            break;
+        } else if may_group_by_point(text) {
+            usage.first_grouped.get_or_insert_with(|| (chunk.locations.describe_row(index), text.to_owned()));
         } else if parse_scalar(text, ScalarType::Float).is_none() {
             return Ok(());
-        } else if text.contains('.') {
-            decimal_point_columns.insert(name.to_owned());
-            return Ok(());
+        } else {
+            usage.has_fraction = text.contains('.');
+            usage.has_integer |= !usage.has_fraction;
         }
     }
-    let Some((index, text)) = first_grouped else { return Ok(()) };
+    let Some((location, text)) = usage.first_grouped.as_ref().filter(|_| !usage.has_fraction) else {
+        return Ok(());
+    };
+    let context = if chunk.may_have_decimal_comma { "in a file with semicolons" } else { "among integers" };
+    ensure!(
+        !chunk.may_have_decimal_comma && !usage.has_integer,
+        "{location}: column {name:?} looks numeric, but {text:?} is ambiguous {context}; write numbers without \
+         separators of thousands, or pass --schema '{{{name:?}: \"float\"}}' if the point precedes a fraction"
+    );
+    Ok(())
+}
+
+/// Fails if column `name` has only numbers, and the nearest float of one is another amount.
+fn check_decimal_digits(chunk: &Chunk, name: &str) -> anyhow::Result<()> {
+    let mut first_rounded = None;
+    for (index, text) in list_cells(&chunk.rows.attributes, name) {
+        let Ok(number) = text.parse::<f64>() else { return Ok(()) };
+        if number.abs() >= MIN_ROUNDED_AMOUNT
+            && text.contains('.')
+            && !text.contains(['e', 'E'])
+            && parse_literal(text).is_some()
+            && !keeps_all_digits(number, text)
+        {
+            first_rounded.get_or_insert((index, text));
+        }
+    }
+    let Some((index, text)) = first_rounded else { return Ok(()) };
     bail!(
-        "{}: column {name:?} looks numeric, but {text:?} is ambiguous in a file with semicolons; write numbers without \
-         separators of thousands, or pass --schema '{{{name:?}: \"float\"}}' if the point precedes a fraction",
-        chunk.locations.describe_row(index)
+        "{}: column {name:?}: the decimal {} has more digits than a float can hold; pass --schema '{{{name:?}: \"float\"}}' \
+         to round it, or declare the type \"string\"",
+        chunk.locations.describe_row(index),
+        get_excerpt(text)
     )
 }
 

@@ -52,6 +52,52 @@ async fn finish_blocked_command((child, release): (Child, Arc<SetOnce<()>>)) {
 }
 
 #[tokio::test]
+async fn overlapping_imports_do_not_split_an_attribute() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &["--role", "query"]).await;
+    let create_command = |api: &Api, id: u64, name: &str| {
+        let path = directory.path().join(format!("{id}.csv"));
+        std::fs::write(&path, format!("id,vector,{name}\n{id},[{id}],true\n")).unwrap();
+        let mut command = create_bulk_command("import", api, "docs", path);
+        command.arg("--no-discovery").stderr(std::process::Stdio::piped());
+        command
+    };
+    let start_import = async |id, name, flags: &[&str]| {
+        let create_import = |proxy: &Api| {
+            let mut command = create_command(proxy, id, name);
+            command.args(flags);
+            command
+        };
+        start_blocked_command(&node.api, "/commit", create_import).await
+    };
+    let expect_refusal = async |(child, release): (Child, Arc<SetOnce<()>>)| {
+        release.set(()).unwrap();
+        let output = tokio::time::timeout(TIMEOUT, child.wait_with_output()).await.unwrap().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains("only in case or punctuation"), "{message}");
+    };
+    let first = start_import(1, "privileged", &[]).await;
+    let before_publication = start_import(2, "Privileged", &[]).await;
+    let after_publication = start_import(3, "PRIVILEGED", &[]).await;
+    let equal = start_import(4, "privileged", &[]).await;
+    let declared = start_import(5, "privileged_", &["--schema", r#"{"privileged_": "bool"}"#]).await;
+    first.1.set(()).unwrap();
+    let is_committed =
+        async || node.api.get_path("/v2/namespaces/docs/metadata").await.body["schema"].is_object();
+    wait_until("the first import is committed", is_committed).await;
+    expect_refusal(before_publication).await;
+    let _indexer = Node::start(&store, &["--role", "indexer"]).await;
+    assert!(
+        tokio::time::timeout(TIMEOUT, first.0.wait_with_output()).await.unwrap().unwrap().status.success()
+    );
+    expect_refusal(after_publication).await;
+    finish_blocked_command(declared).await;
+    finish_blocked_command(equal).await;
+    assert_eq!(count_rows(&node.api).await, 3);
+    assert_eq!(get_metadata(&node.api).await["open_import_ids"], json!([]));
+}
+
+#[tokio::test]
 async fn equal_commands_with_different_limits_both_succeed_and_publish_once() {
     let run_commands = async |suffix, is_second_faster| {
         let (store, directory) = (start_store(), tempfile::tempdir().unwrap());

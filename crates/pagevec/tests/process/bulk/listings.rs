@@ -306,6 +306,35 @@ async fn commit_logs_in_skipped_directories_are_ignored() {
 }
 
 #[tokio::test]
+async fn data_under_a_name_with_an_underscore_is_refused() {
+    for (path, name) in [("_misc/old/b.csv", "_misc"), ("vol/_2.csv", "vol/_2.csv")] {
+        let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+        let node = Node::start(&store, &[]).await;
+        let write_file = async |path: &str, id: u64| {
+            let (local_path, content) = (directory.path().join(path), format!("id,vector\n{id},[1]\n"));
+            std::fs::create_dir_all(local_path.parent().unwrap()).unwrap();
+            std::fs::write(local_path, &content).unwrap();
+            put_object(&store.get_endpoint(), &format!("input/{path}"), content.into()).await;
+        };
+        for (path, id) in [("vol/1.csv", 1), (".old/3.csv", 3), ("_notes/4.txt", 4), ("_SUCCESS", 5)] {
+            write_file(path, id).await;
+        }
+        let mut commands = [("local", directory.path()), ("remote", Path::new("s3://pagevec/input"))]
+            .map(|(namespace, location)| create_bulk_command("import", &node.api, namespace, location));
+        for command in &mut commands {
+            let output = allow_bucket_access(command, &store).output().await.unwrap();
+            let message = String::from_utf8_lossy(&output.stderr);
+            assert!(output.status.success() && message.matches("skipping").count() == 2, "{message}");
+            assert!(message.contains("/.old, ") && message.contains("/_notes, "), "{message}");
+        }
+        write_file(path, 2).await;
+        for command in &mut commands {
+            assert!(expect_failure(command).await.contains(&format!("/{name} can hold rows")));
+        }
+    }
+}
+
+#[tokio::test]
 async fn doubled_slashes_around_a_prefix_select_the_same_files() {
     let store = start_store();
     let node = Node::start(&store, &[]).await;

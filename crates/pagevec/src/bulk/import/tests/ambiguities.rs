@@ -93,6 +93,26 @@ async fn dates_that_do_not_sort_as_text_need_a_declared_type() {
         "2 Ocak 2020",
         "10:00 1/2/2020",
         "2020-01-02 09:00 PM",
+        "2nd of January 2020",
+        "2nd day of January, 2020",
+        "1er janvier 2020",
+        "January 2,2020",
+        "02 01 2020",
+        "2020 01 02",
+        "2/1/2563",
+        "令和2年1月2日",
+        "2020年1月2日 10時30分",
+        "2020/1/2 下午3:04:05",
+        "Jan 2020",
+        "2020-W01-4",
+        "2020:01:02 10:30:00",
+        "20200102T103000Z",
+        "20200102 10:30:00",
+        "D:20200102103000+01'00'",
+        "/Date(1577961000000)/",
+        "02.01.2020 um 10:30",
+        "02/01/2020 à 10h30",
+        "01/02/2020 - 10:30",
     ] {
         for file in
             [create_column_file(&[date]), create_rows_file(&[&format!(r#""a":["{date}"]"#)])[0].clone()]
@@ -104,8 +124,6 @@ async fn dates_that_do_not_sort_as_text_need_a_declared_type() {
         assert_eq!(read_one_chunk(&files, json!({"a": "string"})).await.unwrap()[3]["a"], date);
     }
     for text in [
-        "2020-01-02",
-        "2020-01-02T10:00:00",
         "2020-01-02 Minutes",
         "1.2.20",
         "10.0.0.1",
@@ -115,10 +133,14 @@ async fn dates_that_do_not_sort_as_text_need_a_declared_type() {
         "May",
         "12 Downing Street",
         "Exhibit 5 2020",
+        "Marketing 2020",
+        "20200102-0001",
+        "2020-01-02 to 2020-01-05",
     ] {
         assert_rows(&[create_column_file(&[text])], "", json!([{"id": 0, "a": text}])).await;
     }
-    let files = [create_column_file(&["2020-01-02"]), create_file("b.csv", "vector,a\n[1],1/3/2020\n")];
+    let iso_file = create_parquet_file(StringArray::from(vec!["2020-01-02"]));
+    let files = [iso_file, create_file("b.csv", "vector,a\n[1],1/3/2020\n")];
     assert_refused(&files, "", r#"has dates such as "1/3/2020""#).await;
     let subjects = ["Budget", "Re: 1/2/2020", "1/2/2020"];
     let expected = subjects.iter().enumerate().map(|(id, subject)| json!({"id": id, "a": subject}));
@@ -150,6 +172,66 @@ async fn iso_times_that_do_not_sort_as_text_become_datetimes_or_are_refused() {
         .await;
         assert_refused(&[create_parquet_file(StringArray::from(vec![time]))], "", "has dates such as").await;
         assert_refused(&[create_column_file(&["NULL", time])], "", "has dates such as").await;
+    }
+}
+
+#[tokio::test]
+async fn every_column_of_iso_times_becomes_a_datetime() {
+    for (text, time) in [
+        ("2020-01-02", "2020-01-02T00:00:00.000Z"),
+        ("2020-01-02T10:00:00", "2020-01-02T10:00:00.000Z"),
+        ("2020-01-02T10:00:00Z", "2020-01-02T10:00:00.000Z"),
+        ("2020-01-02 10:00:00.5 UTC", "2020-01-02T10:00:00.500Z"),
+        ("9999-12-31", "9999-12-31T00:00:00.000Z"),
+    ] {
+        assert_rows(&[create_column_file(&[text])], "", json!([{"id": 0, "a": time}])).await;
+        let files = create_rows_file(&[&format!(r#""a":"{text}","b":["{text}"]"#)]);
+        assert_rows(&files, "", json!([{"id": 0, "a": time, "b": [time]}])).await;
+        assert_rows(&files, r#"--schema={"a":"string"}"#, json!([{"id": 0, "a": text, "b": [time]}])).await;
+    }
+    let files = [create_column_file(&["2020-01-02"]), create_file("b.csv", "vector,a\n[1],1/3/2020\n")];
+    assert_refused(&files, "", r#"got "1/3/2020""#).await;
+}
+
+#[tokio::test]
+async fn iso_dates_beside_a_placeholder_are_refused() {
+    for placeholder in ["0000-00-00", "00/00/0000", "#N/A", "-", "NULL", r"\N", "open"] {
+        let expected = format!("{placeholder:?}");
+        for cells in [["2015-12-31", "2024-03-04", placeholder], [placeholder, "2015-12-31", "2024-03-04"]] {
+            let files = [create_column_file(&cells)];
+            assert_refused(&files, "", &expected).await;
+            assert_eq!(read_one_chunk(&files, json!({"a": "string"})).await.unwrap()[0]["a"], cells[0]);
+        }
+        let files =
+            [create_parquet_file(StringArray::from(vec!["2015-12-31"])), create_column_file(&[placeholder])];
+        assert_refused(&files, "", "range filters would match like a date").await;
+    }
+    assert_refused(&create_rows_file(&[r#""a":"""#, r#""a":"2015-12-31""#]), "", r#"beside """#).await;
+}
+
+#[tokio::test]
+async fn lists_do_not_become_strings_beside_a_word_or_in_a_string_attribute() {
+    for cells in [
+        &["untagged", "['privileged', 'hot']"][..],
+        &["untagged", "{privileged,hot}"],
+        &["untagged", "hot", "untagged", "['privileged']"],
+    ] {
+        assert_refused(&[create_column_file(cells)], "", "looks like lists").await;
+    }
+    let subjects = Vec::from_iter((0..20).map(|index| format!("Subject {index}")));
+    let cells = Vec::from_iter(subjects.iter().map(String::as_str).chain(["['a']", "[Lee, Ann]"]));
+    assert_eq!(read_one_chunk(&[create_column_file(&cells)], json!({})).await.unwrap()[20]["a"], "['a']");
+
+    let mut schema = Schema::new(1, pagevec_index::Metric::Cosine, pagevec_index::IdType::Integer);
+    schema.attributes.insert("a".into(), pagevec_index::ScalarType::Text.into());
+    for cell in ["['privileged', 'hot']", "{privileged}"] {
+        for (declaration, is_refused) in [("{}", true), (r#"{"a": "string"}"#, false)] {
+            let types = TypeOptions { schema: parse_schema_flag(declaration).unwrap(), ..Default::default() };
+            let (files, options) = (vec![create_column_file(&[cell])], ReadOptions::default());
+            let stream = read_parts(files, &options, &types, Some(schema.clone()), 1 << 20, 2).await;
+            let error = stream.unwrap().parts.try_next().await.err().map(|error| format!("{error:#}"));
+            assert_eq!(error.map(|error| error.contains("looks like lists")), is_refused.then_some(true));
+        }
     }
 }
 
@@ -284,6 +366,110 @@ async fn a_point_that_can_separate_thousands_is_refused_in_every_chunk_and_file(
     assert_rows(&files[..1], "", json!([{"id": 0, "a": 0.25}, {"id": 1, "a": 1.5}])).await;
     assert_refused(&files, "", "b.csv: line 2: ").await;
     assert_refused(&files[1..], r#"--schema={"a":"int"}"#, "is ambiguous").await;
+}
+
+fn create_delimited_file(delimiter: char, cells: &[&str]) -> [InputFile; 1] {
+    let lines = String::from_iter(cells.iter().map(|cell| format!("[1]{delimiter}{cell}\n")));
+    [create_file("a.csv", &format!("vector{delimiter}a\n{lines}"))]
+}
+
+#[tokio::test]
+async fn a_point_that_can_separate_thousands_is_refused_among_integers_with_any_delimiter() {
+    for delimiter in ['\t', ',', '|', '\u{14}'] {
+        for cells in [["1.500", "999"], ["999", "2.000"], ["12.345", "-7"]] {
+            let files = create_delimited_file(delimiter, &cells);
+            assert_refused(&files, "", "is ambiguous among integers").await;
+            let expected = cells.map(|cell| json!({"a": cell.parse::<f64>().unwrap()}));
+            assert_eq!(read_one_chunk(&files, json!({"a": "float"})).await, Ok(json!(expected)));
+        }
+        assert_refused(
+            &create_delimited_file(delimiter, &["2.000"]),
+            r#"--schema={"a":"int"}"#,
+            "is ambiguous",
+        )
+        .await;
+        for cells in [["1.500", "999.000", "3.459"], ["1.125", "999", "0.5"]] {
+            let expected = cells.map(|cell| json!({"a": cell.parse::<f64>().unwrap()}));
+            assert_eq!(
+                read_one_chunk(&create_delimited_file(delimiter, &cells), json!({})).await,
+                Ok(json!(expected))
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_csv_decimal_whose_float_is_another_amount_needs_a_declared_type() {
+    for cell in ["12345678901234567.89", "-9007199254740993.0", "999999999999999.99", "12345678901234.5678"] {
+        let files = create_delimited_file(',', &["0.5", cell]);
+        assert_refused(&files, "", "line 3: column \"a\": the decimal").await;
+        assert_eq!(
+            read_one_chunk(&files, json!({"a": "float"})).await.unwrap()[1]["a"],
+            cell.parse::<f64>().unwrap()
+        );
+        assert_eq!(read_one_chunk(&files, json!({"a": "string"})).await.unwrap()[1]["a"], cell);
+    }
+    for cell in
+        ["0.33333333333333333333", "1234567890123.4500", "1234567890123.449951", "1.234567890123456789e+18"]
+    {
+        let expected = json!([{"id": 0, "a": cell.parse::<f64>().unwrap()}]);
+        assert_rows(&create_delimited_file(',', &[cell]), "", expected).await;
+    }
+}
+
+#[tokio::test]
+async fn a_number_with_the_digits_of_a_date_and_a_time_needs_a_flag() {
+    let schema_flag = r#"--schema={"a":"datetime"}"#;
+    for (number, format) in
+        [(20200102103000, "%Y%m%d%H%M%S"), (202001021030, "%Y%m%d%H%M"), (200130103000, "%y%m%d%H%M%S")]
+    {
+        let [json_file] = create_rows_file(&[&format!(r#""a":{number}"#)]);
+        for file in [json_file, create_parquet_file(arrow_array::Int64Array::from(vec![number]))] {
+            let files = [file];
+            assert_refused(&files, schema_flag, format).await;
+            let day = if format.starts_with("%Y") { "02" } else { "30" };
+            let expected = json!([{"id": 0, "a": format!("2020-01-{day}T10:30:00.000Z")}]);
+            assert_rows(&files, &format!("{schema_flag} --datetime-format={format}"), expected).await;
+            let expected = json!([{"id": 0, "a": pagevec_index::Value::Datetime(number).to_json()}]);
+            assert_rows(&files, &format!("{schema_flag} --datetime-unit=ms"), expected).await;
+        }
+    }
+    let files = create_rows_file(&[r#""a":946684800000"#, r#""a":202001021030"#]);
+    let expected =
+        json!([{"id": 0, "a": "2000-01-01T00:00:00.000Z"}, {"id": 1, "a": "1976-05-26T23:23:41.030Z"}]);
+    assert_rows(&files, schema_flag, expected).await;
+}
+
+#[tokio::test]
+async fn concatenated_parquet_files_are_refused() {
+    let [first, second] = [1.5, 2.5].map(|number| create_parquet_file(Float64Array::from(vec![number])));
+    // The padding moves the boundary across the end of the first read.
+    let padded_files = (65_530..65_540).map(|length| {
+        InputFile::from_bytes("a.parquet", [&b"PAR1"[..], &vec![0; length - 8], b"PAR1"].concat().into())
+    });
+    for file in [first].into_iter().chain(list_fixtures("table")).chain(padded_files) {
+        if file.name.ends_with(".parquet") {
+            let content = [&file, &second].map(|file| file.read_range(0..file.size).unwrap()).concat();
+            let files = [InputFile::from_bytes("all.parquet", content.into())];
+            assert_refused(&files, "", "a concatenation of Parquet files").await;
+        }
+    }
+    let files = [create_parquet_file(StringArray::from(vec!["PAR1PAR1"]))];
+    assert_rows(&files, "", json!([{"id": 0, "a": "PAR1PAR1"}])).await;
+}
+
+#[tokio::test]
+async fn short_fractions_with_decimal_commas_do_not_double_the_dimension() {
+    for vectors in [&["[0,5,0,125,0,25]"][..], &["[0,5,0,125]", "[0,25,0,75]"], &["[0,5,0,0,0,7,0,3]"]] {
+        let files = [create_file("a.tsv", &format!("vector\n{}\n", vectors.join("\n")))];
+        assert!(read_one_chunk(&files, json!({})).await.unwrap_err().contains("may have decimal commas"));
+        let declaration = json!({"vector": format!("[{}]f32", vectors[0].split(',').count())});
+        assert!(read_one_chunk(&files, declaration).await.is_ok());
+    }
+    for vectors in ["[0,5,0,125]\n[3,25,0,75]", "[0,1,0,1,0,1]", "[0,0.5,0,2.5,0,3.5]", "[0,2]\n[0,1]"] {
+        let files = [create_file("a.tsv", &format!("vector\n{vectors}\n"))];
+        assert!(read_one_chunk(&files, json!({})).await.is_ok(), "{vectors}");
+    }
 }
 
 #[tokio::test]
