@@ -33,6 +33,6 @@ An indexer of a standby makes one LIST in 20 s.
 A frozen or cut-off machine looks lost, and the store can apply a request after its sender has given up. A node is also unknown if it has expired before any running node has seen it.
 The listing after an hour covers those, and `upload_that_takes_effect_after_a_purge_stores_no_row` remains an expected failure, with a frozen machine.
 
-A model tester showed that a rolling restart during the pause suffices for that, because the expired nodes are passed on only during a purge. Passing them on when a node joins was not tried.
-It also showed that a silent listener on the port of an expired node blocks all proofs. Both have expected failures, and `GET /purge` names the node in `blocking_nodes`.
+A model tester showed that [a rolling restart](bugs/rolling-restart-forgets-a-paused-node.md) during the pause sufficed for that, so the expired nodes are now passed on when a node joins.
+It also showed that a silent listener on the port of an expired node blocks all proofs. That has an expected failure, and `GET /purge` names the node in `blocking_nodes`.
 [One failed probe](bugs/failed-probe-permits-a-proof.md) no longer counts as a lost machine of the own fleet.

@@ -138,6 +138,19 @@ impl Directory {
         }
     }
 
+    /// Records the nodes whose processes a peer does not know to have ended, so that they outlast a rolling restart.
+    pub fn record_absent_nodes(&mut self, nodes: Vec<Member>) {
+        for node in nodes {
+            if node.id != self.local.id
+                && !self.peers.contains_key(&node.id)
+                && self.silent_peers.len() < MAX_SILENT_PEER_COUNT
+                && self.silent_peers.iter().all(|peer| peer.id != node.id)
+            {
+                self.silent_peers.push_back(node);
+            }
+        }
+    }
+
     /// Removes a peer from the view until it shows a sign of life.
     pub fn mark_stopped(&mut self, id: NodeId) {
         self.peers.entry(id).and_modify(|entry| {

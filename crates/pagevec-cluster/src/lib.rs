@@ -110,6 +110,8 @@ pub struct Cluster {
     paused_nodes: Mutex<BTreeMap<NodeId, Arc<str>>>,
     /// The nodes that have left that list because the connection ended without a response.
     unanswered_ids: Mutex<BTreeSet<NodeId>>,
+    /// When [`Self::probe_process_with_retries`] has last found each machine unreachable.
+    unreachable_times: Mutex<BTreeMap<NodeId, Instant>>,
     /// The hash of the certificate authority, which every node derives from the bucket's secret.
     authority_hash: blake3::Hash,
     heartbeat_interval: Duration,
@@ -177,6 +179,7 @@ impl Cluster {
             foreign_writers: watch::Sender::default(),
             paused_nodes: Mutex::default(),
             unanswered_ids: Mutex::default(),
+            unreachable_times: Mutex::default(),
             authority_hash,
             heartbeat_interval: config.heartbeat_interval,
             connector: Arc::new(Connector::new(view.clone(), transport, tls)),

@@ -20,13 +20,14 @@ const SLOW_ROUND_THRESHOLD: Duration = Duration::from_secs(1);
 /// The calls of one broadcast that are in progress at once.
 pub const BROADCAST_CONCURRENCY: usize = 64;
 
-/// Tells a peer the sender's record. The reply is the peer's record.
+/// Tells a peer the sender's record. The reply is the peer's record, and its [`Cluster::list_absent_nodes`], whose
+/// heartbeats a new node may never see.
 #[derive(Clone, Serialize, Deserialize)]
 struct Announce(Member);
 
 impl Rpc for Announce {
     const METHOD: &'static str = "cluster.announce";
-    type Reply = Member;
+    type Reply = (Member, Vec<Member>);
 }
 
 impl Cluster {
@@ -35,7 +36,7 @@ impl Cluster {
         let cluster = self.clone();
         self.register(move |Announce(member)| {
             cluster.view.update_directory(|directory| directory.record_announcement(member));
-            std::future::ready(Ok(cluster.get_local_member()))
+            std::future::ready(Ok((cluster.get_local_member(), cluster.list_absent_nodes())))
         });
         self.register_store_access_handlers();
         self.register_store_latency_handlers();
@@ -125,7 +126,10 @@ impl Cluster {
     async fn announce_to(self: &Arc<Self>, peers: Vec<Member>) {
         let replies = self.broadcast(peers, Announce(self.get_local_member()), ANNOUNCEMENT_TIMEOUT).await;
         self.view.update_directory(|directory| {
-            replies.into_iter().for_each(|member| directory.record_announcement(member));
+            for (member, absent_nodes) in replies {
+                directory.record_announcement(member);
+                directory.record_absent_nodes(absent_nodes);
+            }
         });
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fleet::WRITE_COMPLETION_DELAY;
 use crate::{Cluster, Member};
@@ -18,6 +18,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The number of successive probes that must find a machine unreachable, and the delay between them.
 const UNREACHABLE_PROBE_COUNT: usize = 3;
 const PROBE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Two probes that are further apart do not count as successive.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(30);
 /// `ENFILE` and `EMFILE`, which have no stable [`ErrorKind`].
 const FILE_LIMIT_ERROR_CODES: [i32; 2] = [23, 24];
 /// Each connection to a paused process stays in its listen backlog, so this doubles with every new one.
@@ -75,14 +77,25 @@ impl Cluster {
     }
 
     /// Like [`Self::probe_process`], but repeats a probe that finds the machine unreachable, which overload can cause.
+    /// The probes of a recent call count toward [`UNREACHABLE_PROBE_COUNT`], but each call makes at least one.
     pub async fn probe_process_with_retries(self: &Arc<Self>, member: &Member) -> ProbeResult {
-        for _ in 1..UNREACHABLE_PROBE_COUNT {
-            match self.probe_process(member).await {
-                ProbeResult::Unreachable => sleep(PROBE_RETRY_DELAY).await,
-                result => return result,
+        self.unreachable_times.lock().retain(|_, time| time.elapsed() < MAX_PROBE_INTERVAL);
+        let mut probe_count = 0;
+        loop {
+            let result = self.probe_process(member).await;
+            probe_count += 1;
+            if result != ProbeResult::Unreachable {
+                self.unreachable_times.lock().remove(&member.id);
+                return result;
             }
+            if probe_count == UNREACHABLE_PROBE_COUNT
+                || self.unreachable_times.lock().contains_key(&member.id)
+            {
+                self.unreachable_times.lock().insert(member.id, Instant::now());
+                return result;
+            }
+            sleep(PROBE_RETRY_DELAY).await;
         }
-        self.probe_process(member).await
     }
 
     /// Returns the HTTP addresses of the nodes that [`Self::probe_process`] has found paused, and that still are.

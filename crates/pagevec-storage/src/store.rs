@@ -28,6 +28,7 @@ use crate::{
 };
 
 const PARALLEL_CHUNK_COUNT: usize = 8;
+const PARALLEL_DELETE_COUNT: usize = 8;
 const STARTUP_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The [`FailedTransfer::byte_count`] of a [`Store::get`], whose size is unknown.
 const ASSUMED_OBJECT_BYTES: u64 = 64 << 10;
@@ -549,19 +550,24 @@ impl Store {
         self.with_write_gate(WriteGate::default()).delete(vec![key]).await
     }
 
-    /// Deletes `keys` in bulk requests. A missing object is not an error.
+    /// Deletes `keys` in concurrent bulk requests. A missing object is not an error.
     pub async fn delete(&self, keys: Vec<String>) -> Result<(), StoreError> {
         let _write = self.write_gate.begin_write()?;
         self.state
             .environment
             .count_event_if(keys.len() > self.state.sizes.key_count, "several bulk deletes");
-        for batch in keys.chunks(self.state.sizes.key_count) {
-            let priority = Priority::Background;
-            let request = Request { operation: RequestKind::Delete, key: &batch[0], byte_count: 0, priority };
-            let remaining_keys = Mutex::new(batch.iter().cloned().collect());
-            self.state.scheduler.execute(request, || self.state.backend.delete(&remaining_keys)).await?;
-        }
-        Ok(())
+        let delete_batch = |batch_index: usize| {
+            let batch = keys.chunks(self.state.sizes.key_count).nth(batch_index).expect("the batch exists");
+            async move {
+                let priority = Priority::Background;
+                let request =
+                    Request { operation: RequestKind::Delete, key: &batch[0], byte_count: 0, priority };
+                let remaining_keys = Mutex::new(batch.iter().cloned().collect());
+                self.state.scheduler.execute(request, || self.state.backend.delete(&remaining_keys)).await
+            }
+        };
+        let batch_indexes = stream::iter(0..keys.len().div_ceil(self.state.sizes.key_count));
+        batch_indexes.map(delete_batch).buffer_unordered(PARALLEL_DELETE_COUNT).try_collect().await
     }
 
     /// Call once per query, before any work. Refuses it during an outage, or if

@@ -378,3 +378,27 @@ async fn a_connection_timeout_does_not_hide_a_paused_process() {
     fixture.network.heal();
     assert_eq!(node.probe_process(&member).await, ProbeResult::Paused, "a reconnection has timed out");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_was_just_unreachable_gets_one_further_probe() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node("node").await;
+    let member = Member { id: NodeId(1), rpc_address: "lost:1".into(), ..node.get_local_member() };
+    let count_probes = async |expected_result| {
+        let connection_count = fixture.network.get_connection_count();
+        assert_eq!(node.probe_process_with_retries(&member).await, expected_result);
+        fixture.network.get_connection_count() - connection_count
+    };
+    fixture.network.lose_address("lost:1");
+    for (delay_seconds, expected_count) in [(0, 3), (20, 1), (20, 1), (40, 3)] {
+        sleep(Duration::from_secs(delay_seconds)).await;
+        assert_eq!(count_probes(ProbeResult::Unreachable).await, expected_count);
+    }
+    // Any other result ends the series.
+    drop(fixture.network.bind("lost:1"));
+    assert_eq!(count_probes(ProbeResult::Stopped).await, 1);
+    fixture.network.lose_address("lost:1");
+    assert_eq!(count_probes(ProbeResult::Unreachable).await, 3);
+    let _listener = fixture.network.bind("lost:1");
+    assert_eq!(count_probes(ProbeResult::Paused).await, 1);
+}

@@ -300,6 +300,7 @@ impl GcSchedule {
         manifest: &Manifest,
         pinned_ids: &[ArtifactId],
         is_flush_pending: bool,
+        first_running_job_number: u32,
         is_in_progress: P,
     ) -> Option<impl Future<Output = GcPass> + use<P>> {
         let (now, grace, position) =
@@ -336,7 +337,10 @@ impl GcSchedule {
         let listing_kind =
             should_list.then_some(if proves_erasure { ListingKind::Verified } else { ListingKind::Plain });
         let revocation = (should_list && proves_erasure)
-            .then(|| (StopRevokedJobs::new(term.namespace.name.clone(), head), self.cluster.clone()));
+            .then(|| {
+                StopRevokedJobs::new(term.namespace.name.clone(), head, term.id, first_running_job_number)
+            })
+            .map(|request| (request, self.cluster.clone()));
         Some(async move {
             let has_unconfirmed_node = match revocation {
                 Some((request, cluster)) => !request.send_to_nodes(&cluster).await,

@@ -3,6 +3,8 @@
 //! The flush policy and the planner rewrite what holds a purged row. Once the current version references no such
 //! object and the jobs that could have copied one have ended, all of them are garbage or belong to a pin or an import.
 
+use std::collections::VecDeque;
+
 use pagevec_catalog::ErasureProof;
 use pagevec_serving::state::{ConflictPolicy, Head, Manifest, list_committed_imports};
 
@@ -15,8 +17,18 @@ pub struct PurgeVerifier {
     /// The version through which runs are being rewritten. Later requests do not raise it, because they could keep
     /// every rewrite from ending.
     rewrite_version: Option<u64>,
-    /// The attempt whose rewrites have ended. Those for later requests overlap it.
+    /// The rewrites that have ended, oldest first. They wait for their jobs, and then for the end of `attempt`.
+    ended_rewrites: VecDeque<EndedRewrite>,
+    /// The collection for the newest of them that was ready. The rewrites for later requests overlap it.
     attempt: Option<Attempt>,
+}
+
+struct EndedRewrite {
+    purged_version: u64,
+    /// The jobs with lower numbers began on a version that may hold purged rows.
+    first_clean_job_number: u32,
+    /// So may have the imports that were committed up to this version, whose checkpoints outlast their jobs and terms.
+    clean_head_version: u64,
 }
 
 struct Attempt {
@@ -25,12 +37,6 @@ struct Attempt {
 }
 
 enum Phase {
-    /// The jobs with lower numbers began on a version that may hold purged rows. So may have the imports that were
-    /// committed up to `clean_head_version`, whose checkpoints outlast their jobs and terms.
-    WaitingForJobs {
-        first_clean_job_number: u32,
-        clean_head_version: u64,
-    },
     Collecting,
     /// The main bucket has no purged row left that a copy could read.
     ListingMirror {
@@ -92,16 +98,45 @@ impl PurgeVerifier {
     /// Begins a rewrite if one is due, and returns the version through which deleted rows must be rewritten.
     pub fn select_purged_version(&mut self, head: &Head) -> Option<u64> {
         let requested_version = head.purge.requested_version;
-        let attempt_version = self.attempt.as_ref().map(|attempt| attempt.purged_version);
-        if attempt_version.map_or_else(|| is_proof_due(head), |version| version < requested_version) {
+        let rewritten_version = (self.ended_rewrites.back().map(|rewrite| rewrite.purged_version))
+            .or(self.attempt.as_ref().map(|attempt| attempt.purged_version));
+        if rewritten_version.map_or_else(|| is_proof_due(head), |version| version < requested_version) {
             self.rewrite_version.get_or_insert(requested_version);
         }
-        self.rewrite_version.or(attempt_version)
+        self.rewrite_version.or(rewritten_version)
     }
 
     /// Discards the current attempt, whose listing does not cover the uploads that may follow.
     pub fn cancel_attempt(&mut self) {
+        self.ended_rewrites.clear();
         self.attempt = None;
+    }
+
+    /// Records the end of the current rewrite, or repeats those whose rows `head` may hold again.
+    fn track_rewrites(&mut self, head: &Head, manifest: &Manifest, next_job_number: u32) {
+        if self.rewrite_version.is_none() && self.ended_rewrites.is_empty() {
+            return;
+        }
+        let erased_version = find_erased_version(head, manifest);
+        // An older job has added a run with a stale basis, or its copy of a splitter. Any newer job can now read that.
+        while let Some(rewrite) =
+            self.ended_rewrites.pop_back_if(|rewrite| erased_version < rewrite.purged_version)
+        {
+            self.rewrite_version = Some(rewrite.purged_version);
+        }
+        // The publication of a committed import adds runs with the rows that later writes have deleted.
+        let clean_version =
+            list_committed_imports(head).map(|(_, commit)| commit.version - 1).fold(erased_version, u64::min);
+        if self.rewrite_version.take_if(|version| *version <= clean_version).is_some() {
+            // The rewrites can have erased the rows of later requests too.
+            let purged_version = clean_version.min(head.purge.requested_version);
+            tracing::debug!(purged_version, "no artifact of the current version holds a purged row");
+            self.ended_rewrites.push_back(EndedRewrite {
+                purged_version,
+                first_clean_job_number: next_job_number,
+                clean_head_version: head.version,
+            });
+        }
     }
 
     /// Takes the next step of the current attempt, and returns the proof to commit after the last one.
@@ -114,39 +149,21 @@ impl PurgeVerifier {
         gc_schedule: &mut GcSchedule,
         mirror_schedule: &mut MirrorSchedule,
     ) -> Option<ErasureProof> {
+        self.track_rewrites(head, manifest, next_job_number);
+        let have_jobs_ended = |rewrite: &EndedRewrite| {
+            list_committed_imports(head).all(|(_, commit)| commit.version > rewrite.clean_head_version)
+                && oldest_running_job_number.is_none_or(|number| number >= rewrite.first_clean_job_number)
+        };
         if self.attempt.is_none()
-            && let Some(rewrite_version) = self.rewrite_version
-            // The publication of a committed import adds runs with the rows that later writes have deleted.
-            && let clean_version = list_committed_imports(head)
-                .map(|(_, commit)| commit.version - 1)
-                .fold(find_erased_version(head, manifest), u64::min)
-            && clean_version >= rewrite_version
+            && let Some(index) = self.ended_rewrites.iter().rposition(have_jobs_ended)
         {
-            // The rewrites can have erased the rows of later requests too.
-            let purged_version = clean_version.min(head.purge.requested_version);
-            self.rewrite_version = None;
-            tracing::debug!(purged_version, "no artifact of the current version holds a purged row");
-            let phase = Phase::WaitingForJobs {
-                first_clean_job_number: next_job_number,
-                clean_head_version: head.version,
-            };
-            self.attempt = Some(Attempt { purged_version, phase });
-        }
-        let &mut Attempt { purged_version, ref mut phase } = self.attempt.as_mut()?;
-        if let Phase::WaitingForJobs { first_clean_job_number, clean_head_version } = *phase
-            && list_committed_imports(head).all(|(_, commit)| commit.version > clean_head_version)
-            && oldest_running_job_number.is_none_or(|number| number >= first_clean_job_number)
-        {
-            // One of those jobs has added a run with a stale basis, or its copy of a splitter.
-            if find_erased_version(head, manifest) < purged_version {
-                self.attempt = None;
-                self.rewrite_version = Some(purged_version);
-                return None;
-            }
+            let purged_version = self.ended_rewrites[index].purged_version;
+            self.ended_rewrites.drain(..=index);
             tracing::debug!(purged_version, "no running job holds a purged row");
-            *phase = Phase::Collecting;
+            self.attempt = Some(Attempt { purged_version, phase: Phase::Collecting });
             gc_schedule.request_full_collection();
         }
+        let &mut Attempt { purged_version, ref mut phase } = self.attempt.as_mut()?;
         if let Phase::Collecting = phase {
             gc_schedule.repeat_invalid_collection();
             let job_versions = gc_schedule.get_collected_job_versions()?.to_vec();
@@ -179,7 +196,7 @@ mod tests {
     #[test]
     fn rewrites_for_later_purges_overlap_the_collection_for_an_earlier_one() {
         let attempt = Some(Attempt { purged_version: 5, phase: Phase::Collecting });
-        let (mut verifier, mut head) = (PurgeVerifier { rewrite_version: None, attempt }, Head::default());
+        let (mut verifier, mut head) = (PurgeVerifier { attempt, ..Default::default() }, Head::default());
         for (requested_version, expected_version) in [(5, 5), (8, 8), (9, 8)] {
             head.purge.requested_version = requested_version;
             assert_eq!(verifier.select_purged_version(&head), Some(expected_version));

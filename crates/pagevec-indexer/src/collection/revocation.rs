@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use pagevec_cluster::{Cluster, Member, ProbeResult, Rpc};
 use pagevec_error::Result;
 use pagevec_serving::NamespaceRegistry;
@@ -32,6 +33,9 @@ pub struct StopRevokedJobs {
     namespace: Arc<str>,
     version: u64,
     live_job_ids: Vec<u64>,
+    term_id: u64,
+    /// The jobs of that term with lower numbers have ended. A step of theirs still runs if its cancellation was lost.
+    first_running_job_number: u32,
 }
 
 impl Rpc for StopRevokedJobs {
@@ -42,8 +46,9 @@ impl Rpc for StopRevokedJobs {
 
 impl StopRevokedJobs {
     /// `head` must be durable.
-    pub fn new(namespace: Arc<str>, head: &Head) -> Self {
-        Self { namespace, version: head.version, live_job_ids: head.jobs.iter().map(|job| job.id).collect() }
+    pub fn new(namespace: Arc<str>, head: &Head, term_id: u64, first_running_job_number: u32) -> Self {
+        let live_job_ids = head.jobs.iter().map(|job| job.id).collect();
+        Self { namespace, version: head.version, live_job_ids, term_id, first_running_job_number }
     }
 
     /// Sends this to every node whose process may exist. Returns false if one of them is paused, or is a reachable member that
@@ -51,14 +56,14 @@ impl StopRevokedJobs {
     pub async fn send_to_nodes(&self, cluster: &Arc<Cluster>) -> bool {
         let (mut nodes, mut called_ids) = (cluster.get_members().to_vec(), BTreeSet::new());
         nodes.extend(cluster.list_absent_nodes());
+        let (mut calls, mut is_confirmed) = (FuturesUnordered::new(), true);
         loop {
-            nodes.retain(|node| called_ids.insert(node.id));
-            if nodes.is_empty() {
-                return true;
-            }
-            let replies = join_all(nodes.iter().map(|node| self.send_to_node(cluster, node))).await;
-            let Some(replies) = Option::<Vec<_>>::from_iter(replies) else { return false };
-            nodes = replies.concat();
+            // A named node is called at once, because each lost machine takes seconds.
+            let new_nodes = nodes.into_iter().filter(|node| called_ids.insert(node.id));
+            calls.extend(new_nodes.map(|node| async move { self.send_to_node(cluster, &node).await }));
+            let Some(reply) = calls.next().await else { return is_confirmed };
+            is_confirmed &= reply.is_some();
+            nodes = reply.unwrap_or_default();
         }
     }
 
@@ -89,6 +94,7 @@ impl StopRevokedJobs {
 struct RunningTask {
     namespace: Arc<str>,
     job_id: u64,
+    job_number: Option<u32>,
     cancellation: CancellationToken,
 }
 
@@ -100,18 +106,21 @@ pub struct RevocableTasks {
 }
 
 impl RevocableTasks {
-    /// Runs `task`, or fails with `JobNotFound` once the job `job_id` of `namespace` is known to be revoked.
+    /// Runs `task`, or fails with `JobNotFound` once the job `job_id` of `namespace` is known to be revoked. A step
+    /// has the `job_number` of its output, and also fails once that job of the term is known to have ended.
     pub async fn run_task<T>(
         &self,
         namespace: Arc<str>,
         job_id: u64,
+        job_number: Option<u32>,
         task: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let (task_id, cancellation) =
             (self.next_task_id.fetch_add(1, Ordering::Relaxed), CancellationToken::new());
-        self.tasks
-            .lock()
-            .insert(task_id, RunningTask { namespace, job_id, cancellation: cancellation.clone() });
+        self.tasks.lock().insert(
+            task_id,
+            RunningTask { namespace, job_id, job_number, cancellation: cancellation.clone() },
+        );
         scopeguard::defer! { self.tasks.lock().remove(&task_id); }
         tokio::select! {
             biased;
@@ -132,9 +141,10 @@ impl RevocableTasks {
 
     async fn stop_revoked_tasks(&self, request: &StopRevokedJobs) {
         let is_revoked = |task: &&RunningTask| {
-            task.namespace == request.namespace
-                && task.job_id <= request.version
-                && !request.live_job_ids.contains(&task.job_id)
+            let has_ended = task.job_id == request.term_id
+                && task.job_number.is_some_and(|number| number < request.first_running_job_number);
+            let is_missing = task.job_id <= request.version && !request.live_job_ids.contains(&task.job_id);
+            task.namespace == request.namespace && (has_ended || is_missing)
         };
         let cancellations = Vec::from_iter(
             self.tasks.lock().values().filter(is_revoked).map(|task| task.cancellation.clone()),
@@ -143,5 +153,33 @@ impl RevocableTasks {
             cancellations.iter().for_each(CancellationToken::cancel);
             sleep(UPLOAD_COMPLETION_DELAY).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn steps_of_the_ended_jobs_of_a_live_term_are_stopped() {
+        let tasks = RevocableTasks::default();
+        let keys =
+            [("a", 5, Some(2)), ("a", 5, Some(3)), ("a", 5, None), ("a", 4, Some(2)), ("b", 5, Some(2))];
+        let mut futures = keys.map(|(namespace, job_id, job_number)| {
+            tasks.run_task::<()>(namespace.into(), job_id, job_number, std::future::pending()).boxed()
+        });
+        let mut poll_tasks = || futures.each_mut().map(|future| future.now_or_never().is_some());
+        assert_eq!(poll_tasks(), [false; 5]);
+        let request = StopRevokedJobs {
+            namespace: "a".into(),
+            version: 9,
+            live_job_ids: vec![4, 5],
+            term_id: 5,
+            first_running_job_number: 3,
+        };
+        tasks.stop_revoked_tasks(&request).await;
+        assert_eq!(poll_tasks(), [true, false, false, false, false]);
     }
 }

@@ -19,7 +19,7 @@ use crate::building::run_builder::{BuildInput, BuildOutput};
 use crate::building::source::Source;
 use crate::building::step_runner::join_steps;
 use crate::building::worker_pool::SLOTS_PER_WORKER;
-use crate::collection::purge::find_next_delete_version;
+use crate::collection::purge::{find_next_delete_version, is_proof_due};
 use crate::publication::base::Base;
 use crate::publication::candidate::{EditKind, ResolvedEdit};
 use crate::publication::late_changes::LateChanges;
@@ -51,6 +51,10 @@ impl MaintenanceJob for CompactionJob {
     fn start_due_jobs(&mut self, launcher: &mut JobLauncher) {
         let JobLauncher { version, now_ms, factory, .. } = *launcher;
         let JobFactory { services, term, locks, .. } = factory;
+        // A proof waits for every running job. Compactions that start later share a batch instead of lengthening the queue.
+        if is_proof_due(&version.head) && factory.publisher.is_saturated() {
+            return;
+        }
         let index = &version.index;
         let capacity = services.run_builder.compute_capacity(version.get_schema(), index, 0);
         let omitted_ids = term.get_read_failures().list_omitted_runs(&index.manifest);

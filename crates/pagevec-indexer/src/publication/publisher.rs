@@ -97,6 +97,11 @@ impl Publisher {
         self.background_mutex.try_lock().is_err()
     }
 
+    /// Returns whether a further job other than a flush would have to wait before its trial.
+    pub fn is_saturated(&self) -> bool {
+        self.trial_permits.available_permits() == 0
+    }
+
     /// Returns once the indexed rows keep their positions, until [`RunLocks::release_import_locks`].
     pub async fn freeze_runs(&self) {
         let guards = self.exclude_publications(false).await;

@@ -62,12 +62,14 @@ pub struct FlushPolicy {
 }
 
 impl FlushPolicy {
-    /// Returns `None` if the log of `head`, which belongs to the namespace `name`, is empty.
+    /// Returns `None` if the log of `head`, which belongs to the namespace `name`, is empty. A purge waits for the
+    /// flush of the writes up to `purged_version`.
     pub fn plan_flush(
         &self,
         name: &Arc<str>,
         state: &FlushState,
         head: &Head,
+        purged_version: u64,
         now_ms: u64,
     ) -> Option<FlushPlan> {
         let Some(first) = head.log.first() else {
@@ -84,7 +86,7 @@ impl FlushPolicy {
             && first.version < state.requested_version.load(Ordering::SeqCst);
         let log_size = self.classify_range(&head.log, is_searched);
         let mut plan = FlushPlan { log_size, start_time, is_deferred: false, is_searched };
-        if log_size == LogSize::Large || self.is_flush_urgent(head) {
+        if log_size == LogSize::Large || self.is_flush_urgent(head, purged_version) {
             plan.start_time = now;
         } else if self.config.flush_interval.is_none() {
             // Both clocks count, so that neither a restart nor a fast committer clock postpones an erasure.
@@ -118,9 +120,9 @@ impl FlushPolicy {
         self.config.erasure_deadline / MAX_DEFERRAL_FRACTION
     }
 
-    fn is_flush_urgent(&self, head: &Head) -> bool {
+    fn is_flush_urgent(&self, head: &Head, purged_version: u64) -> bool {
         self.classify_log(&head.log) == LogSize::Large
-            || head.find_oldest_logged_version() <= Some(head.purge.requested_version)
+            || head.find_oldest_logged_version() <= Some(purged_version)
             || head.get_log_patch_bytes() * PATCH_FLUSH_FRACTION >= self.limits.max_log_patch_bytes
             || list_committed_imports(head).any(|(_, commit)| commit.is_blocked_by_log(head))
     }
@@ -130,7 +132,10 @@ impl FlushPolicy {
         let has_import = list_committed_imports(head).next().is_some();
         // Without a pending flush the scheduler would end the upload job of a bulk load.
         let is_bulk_load = head.find_newest_upload_job().is_some();
-        self.config.flush_interval.is_none() && !has_import && !is_bulk_load && !self.is_flush_urgent(head)
+        self.config.flush_interval.is_none()
+            && !has_import
+            && !is_bulk_load
+            && !self.is_flush_urgent(head, head.purge.requested_version)
     }
 
     /// Like [`Self::classify_log`], for the consecutive `entries` of a log whose plan has `is_searched`.

@@ -158,7 +158,8 @@ impl Scheduler {
         // Before the flush, a run would be rewritten twice.
         let is_flushed =
             |&version: &u64| head.find_oldest_logged_version().is_none_or(|oldest| version < oldest);
-        self.policy.purged_version = self.purge_verifier.select_purged_version(&head).filter(is_flushed);
+        let purged_version = self.purge_verifier.select_purged_version(&head);
+        self.policy.purged_version = purged_version.filter(is_flushed);
         let backoff_end =
             [self.urgent_backoff.end, self.background_backoff.end].into_iter().filter(|&end| now < end).min();
         // A log that is not loaded may lack them.
@@ -172,6 +173,8 @@ impl Scheduler {
             &self.term.namespace.name,
             &self.flush_state,
             &head,
+            // A flush for each later purge would take the publisher's lock from the current rewrite.
+            purged_version.unwrap_or(head.purge.requested_version),
             now_ms,
         );
         let is_flush_pending = flush.is_some_and(|plan| !plan.is_deferred);
@@ -296,10 +299,17 @@ impl Scheduler {
         let term_id = self.term.id;
         let is_running = self.running_jobs.track_numbers();
         let is_in_progress = move |id| get_job_number(term_id, id).is_some_and(&is_running);
+        let first_running_number =
+            self.running_jobs.get_oldest_number().unwrap_or(self.running_jobs.get_next_number());
         let retained_ids = self.job_factory.locks.borrow().list_retained_ids();
-        if let Some(pass) =
-            self.gc_schedule.start_pass(head, manifest, &retained_ids, is_flush_pending, is_in_progress)
-        {
+        if let Some(pass) = self.gc_schedule.start_pass(
+            head,
+            manifest,
+            &retained_ids,
+            is_flush_pending,
+            first_running_number,
+            is_in_progress,
+        ) {
             let pass = run_admitted(self.services.admission_queues.gc_passes.clone(), pass.boxed());
             self.gc_passes.spawn(self.environment.bind_task(pass));
         }

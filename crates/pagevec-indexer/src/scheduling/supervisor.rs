@@ -263,7 +263,13 @@ impl Supervisor {
                 }
             };
             let now_ms = self.environment.get_unix_time_ms();
-            let flush = self.services.flush_policy.plan_flush(&namespace.name, &state.flush, &head, now_ms);
+            let flush = self.services.flush_policy.plan_flush(
+                &namespace.name,
+                &state.flush,
+                &head,
+                head.purge.requested_version,
+                now_ms,
+            );
             let flush_time =
                 log_only_until_ms.map(|_| flush.map_or_else(Instant::now, |plan| plan.start_time));
             let next_work = NextWork { due_ms, flush_time };
@@ -374,7 +380,8 @@ impl Supervisor {
                 result = scheduler.run_until_idle(&state.changed, stall_admission) => result,
             }
         };
-        if let Err(error) = self.revocable_tasks.run_task(namespace.name.clone(), term_id, maintenance).await
+        if let Err(error) =
+            self.revocable_tasks.run_task(namespace.name.clone(), term_id, None, maintenance).await
         {
             // If another leader has completed a purge meanwhile, uploads of this term may have followed its listing.
             // Any control operation leads to another one.

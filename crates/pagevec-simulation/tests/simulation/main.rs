@@ -30,6 +30,7 @@ mod partitioning;
 mod patches;
 mod paused_nodes;
 mod pending_work;
+mod purge_delays;
 mod purge_proofs;
 mod purges;
 mod queries;

@@ -93,9 +93,19 @@ fn purge_waits_for_the_slow_upload_of_a_cancelled_import() {
 }
 
 #[test]
-#[should_panic(expected = "the proof has preceded the end of the pause")]
 fn purge_waits_for_a_paused_node_after_a_rolling_restart() {
-    run_scenario(Topology::default(), async |simulation| {
+    check_purge_after_restarts(|_| Duration::from_secs(60));
+}
+
+#[test]
+#[should_panic(expected = "the proof has preceded the end of the pause")]
+fn purge_waits_for_a_paused_node_after_a_restart_of_all_others_at_once() {
+    check_purge_after_restarts(|index| Duration::from_secs(if index == 0 { 60 } else { 0 }));
+}
+
+/// Pauses the leader, and restarts each other node after the delay that `get_delay` returns for its index.
+fn check_purge_after_restarts(get_delay: fn(usize) -> Duration) {
+    run_scenario(Topology::default(), async move |simulation| {
         let upload = simulation.intercept(|node, access, key| {
             INDEXERS.contains(&node) && access == Access::Put && is_data_key(key)
         });
@@ -103,7 +113,7 @@ fn purge_waits_for_a_paused_node_after_a_rolling_restart() {
         let upload = upload.await;
         simulation.pause_node(upload.node);
         for index in QUERY_NODES.chain(INDEXERS).filter(|&index| index != upload.node) {
-            sleep(Duration::from_secs(60)).await;
+            sleep(get_delay(index)).await;
             simulation.restart_node(index);
         }
         sleep(Duration::from_secs(60)).await;

@@ -32,6 +32,7 @@ pub use self::split_keys::ChooseKeySplit;
 pub use self::train::{
     MIN_SAMPLE_ROW_COUNT, RefitSplitter, SampleRequest, TrainBasis, TrainPartitioner, choose_sampled_sources,
 };
+use crate::building::artifact_ids::get_job_number;
 use crate::building::source::Size;
 use crate::collection::revocation::RevocableTasks;
 
@@ -102,6 +103,7 @@ fn register_uploading_step<R: Rpc, F: Future<Output = Result<R::Reply>> + Send +
     cluster.register_method(tasks, move |tasks, request| {
         let StepHeader { namespace, output_id, .. } = get_header(&request).clone();
         let step = run_step(worker.clone(), request);
-        async move { tasks.run_task(namespace, get_epoch(output_id), step).await }
+        let job_id = get_epoch(output_id);
+        async move { tasks.run_task(namespace, job_id, get_job_number(job_id, output_id), step).await }
     });
 }
