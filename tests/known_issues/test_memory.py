@@ -136,7 +136,6 @@ class GroupKeysExceededMemory(Exception):
     pass
 
 
-@pytest.mark.xfail(raises=GroupKeysExceededMemory, strict=True)
 def test_long_keys_of_many_groups_stay_within_the_memory(cluster):
     memory_mib, values = 32, {f"key{index}": "x" * 4096 for index in range(7)}
     node = cluster.start_node("query", f"--request-memory={memory_mib}MiB", memory_mib=memory_mib)
@@ -150,3 +149,38 @@ def test_long_keys_of_many_groups_stay_within_the_memory(cluster):
         raise GroupKeysExceededMemory(
             f"one refused count added {growth_mib} MiB with --memory={memory_mib}MiB"
         )
+
+
+@pytest.mark.parametrize("location", ["log", "patch", "run"])
+def test_long_keys_are_returned_if_they_fit_and_otherwise_refused_early(cluster, location):
+    """A group or a row has 28 KiB of keys, so 300 need half of the memory of a request, and 10,000 ten times it."""
+    memory_mib, values = 32, {f"key{index}": "x" * 4096 for index in range(7)}
+    node = cluster.start_node("query", f"--request-memory={memory_mib}MiB", memory_mib=memory_mib)
+    row_count = 10_000
+    node.write_rows(build_upserts(range(row_count), generate_vectors(row_count, 2)))
+    node.write_rows(build_upserts([row_count], [[1, 2]], tags=list(range(row_count)), **values))
+    bodies = [
+        {"aggregate_by": {"count": ["Count"]}, "group_by": [*values, {"tag": ["ForEachUnique", "tags"]}]}
+    ]
+    if location == "patch":
+        node.write_rows({"patch_by_filter": {"filters": ["id", "Lt", row_count], "patch": values}})
+        bodies.append({"rank_by": [[name, "desc"] for name in values]})
+    if location == "run":
+        cluster.start_node("indexer")
+        wait_until(
+            "the rows are indexed",
+            lambda: (
+                node.retry_request("GET", "/v2/namespaces/docs/metadata")["index"]["status"] == "up-to-date"
+            ),
+        )
+    initial_mib = node.read_memory_mib("VmHWM")
+    for body in bodies:
+        response = node.send_request("POST", "/v2/namespaces/docs/query", {**body, "top_k": row_count})
+        assert response.status == 400 and "memory" in response.body["error"], response
+        result = node.retry_request("POST", "/v2/namespaces/docs/query", {**body, "top_k": 300})
+        if "rank_by" in body:
+            assert [row["id"] for row in result["rows"]] == list(range(300))
+        else:
+            groups = [(group["tag"], group["key6"]) for group in result["aggregation_groups"][1:]]
+            assert groups == [(tag, values["key6"]) for tag in range(299)]
+    assert node.read_memory_mib("VmHWM") - initial_mib <= 4 * memory_mib

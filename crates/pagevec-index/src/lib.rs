@@ -14,7 +14,7 @@ mod shards;
 mod summary;
 
 pub use attribute_select::{
-    AttributeOutput, AttributeReply, AttributeSelect, KeyedRow, RowOrder, retain_first_of_groups,
+    AttributeOutput, AttributeReply, AttributeSelect, KeyedRow, ReplySize, RowOrder, retain_first_of_groups,
 };
 pub use brute_force::{ExactQuery, NeighborList, find_exact_neighbors};
 pub use format::*;

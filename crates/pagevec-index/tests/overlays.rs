@@ -51,7 +51,7 @@ fn draw_filter(random: &mut StdRng, depth: u32) -> Filter {
 fn list_modes() -> Vec<SelectMode> {
     let create_select = |names: &[&str], output| {
         SelectMode::Attributes(
-            AttributeSelect { attributes: names.iter().map(|&name| name.into()).collect(), output }.into(),
+            AttributeSelect::new(names.iter().map(|&name| name.into()).collect(), output).into(),
         )
     };
     let create_order = |is_descending, max_group_row_count| {
@@ -170,6 +170,48 @@ fn selects_and_records_agree_with_a_run_of_the_patched_rows() {
                 select_rows(&index, &overlay, &query),
                 select_rows(&expected_index, &[], &query),
                 "{query:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_reply_above_its_byte_limit_has_only_its_size() {
+    let mut rows = RowBatch::new(2);
+    for number in 0..ROW_COUNT {
+        let attributes =
+            [("title", Value::from("x".repeat(1000).as_str())), ("level", Value::Int(number as i64))];
+        let id = format!("row-{number:04}").as_str().into();
+        rows.push(id, &[number as f32, 0.0], attributes.into_iter().collect());
+    }
+    let index = build_index(&rows, false);
+    let order = RowOrder {
+        is_descending: vec![false; 2],
+        is_id_descending: Some(false),
+        limit: 300,
+        max_group_row_count: None,
+    };
+    for output in [
+        AttributeOutput::GroupCounts { limit: 300 },
+        AttributeOutput::FirstRows(order),
+        AttributeOutput::AllRows,
+    ] {
+        let select_entries = |max_reply_bytes| {
+            let attributes = vec!["title".into(), "level".into()];
+            let select = AttributeSelect { attributes, output: output.clone(), max_reply_bytes };
+            let query = SelectQuery { filter: None, mode: SelectMode::Attributes(select.into()) };
+            select_rows(&index, &[], &query).attributes
+        };
+        let expected = select_entries(None);
+        let byte_count = expected.get_memory_bytes();
+        assert_eq!(select_entries(Some(byte_count)), expected);
+        for max_bytes in [byte_count - 1, 20_000] {
+            let reply = select_entries(Some(max_bytes));
+            assert_eq!(reply.count_entries(), 0);
+            let excess_bytes = reply.excess.unwrap().byte_count;
+            assert!(
+                (max_bytes + 1..2 * max_bytes + 2000).contains(&excess_bytes),
+                "{output:?}: {excess_bytes}"
             );
         }
     }

@@ -8,6 +8,7 @@ mod group_counts;
 mod group_indexes;
 mod patched_reply;
 mod patched_rows;
+mod reply_builder;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use self::first_rows::find_first_rows;
 use self::group_counts::count_groups;
 use self::patched_rows::PatchedRows;
+use self::reply_builder::ReplyBuilder;
 use crate::format::{ColumnReader, IdLimit};
 use crate::rows::RowMask;
 use crate::{Extent, FormatError, PageStage, RowId, SegmentData, ValueKey};
@@ -28,6 +30,8 @@ use crate::{Extent, FormatError, PageStage, RowId, SegmentData, ValueKey};
 pub struct AttributeSelect {
     pub attributes: Vec<String>,
     pub output: AttributeOutput,
+    /// A reduced reply of more bytes has only an [`AttributeReply::excess`]. While it grows, it takes up to twice as many.
+    pub max_reply_bytes: Option<usize>,
 }
 
 /// The result of an [`AttributeSelect`].
@@ -75,6 +79,30 @@ pub struct AttributeReply {
     /// The values and the row count of each group.
     #[serde(with = "crate::search::packed")]
     pub groups: Vec<(Vec<ValueKey>, u64)>,
+    /// If this is set, the reply is no answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub excess: Option<ReplySize>,
+}
+
+/// The size of a partial reply that has exceeded [`AttributeSelect::max_reply_bytes`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReplySize {
+    pub byte_count: usize,
+    pub entry_count: usize,
+}
+
+impl KeyedRow {
+    fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.id.as_ref().map_or(0, RowId::get_memory_bytes) + measure_keys(&self.keys)
+    }
+}
+
+fn measure_keys(keys: &[ValueKey]) -> usize {
+    keys.iter().map(ValueKey::get_memory_bytes).sum()
+}
+
+fn measure_group(group: &(Vec<ValueKey>, u64)) -> usize {
+    size_of_val(group) + measure_keys(&group.0)
 }
 
 fn reverse_if(order: Ordering, is_descending: bool) -> Ordering {
@@ -88,29 +116,14 @@ impl AttributeReply {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        let keys = self.rows.iter().map(|row| &row.keys).chain(self.groups.iter().map(|(keys, _)| keys));
-        size_of_val(self.rows.as_slice())
-            + size_of_val(self.groups.as_slice())
-            + self.rows.iter().flat_map(|row| &row.id).map(RowId::get_memory_bytes).sum::<usize>()
-            + keys.flatten().map(ValueKey::get_memory_bytes).sum::<usize>()
-    }
-
-    /// Counts `row_count` rows with `keys`, once for each element of the one key that may be an array. Only
-    /// its first `limit` elements can be among the first `limit` groups.
-    fn add_groups(&mut self, mut keys: Vec<ValueKey>, row_count: u64, limit: usize) {
-        let array_index = keys.iter().position(|key| matches!(key, ValueKey::Elements(_))).unwrap_or(0);
-        for element in
-            std::mem::replace(&mut keys[array_index], ValueKey::Missing).get_elements().iter().take(limit)
-        {
-            keys[array_index] = element.clone();
-            self.groups.push((keys.clone(), row_count));
-        }
+        self.rows.iter().map(KeyedRow::get_memory_bytes).chain(self.groups.iter().map(measure_group)).sum()
     }
 
     /// Adds the reply of other rows. [`AttributeSelect::reduce_reply`] restores the order and the limits.
     pub fn append(&mut self, mut other: Self) {
         self.rows.append(&mut other.rows);
         self.groups.append(&mut other.groups);
+        self.excess = self.excess.max(other.excess);
     }
 }
 
@@ -121,6 +134,11 @@ enum Selection {
 }
 
 impl AttributeSelect {
+    /// Creates a select whose caller bounds the size of the reply.
+    pub fn new(attributes: Vec<String>, output: AttributeOutput) -> Self {
+        Self { attributes, output, max_reply_bytes: None }
+    }
+
     /// Returns the most rows or groups that a reduced reply has.
     pub fn get_limit(&self) -> usize {
         match self.output {
@@ -135,7 +153,8 @@ impl AttributeSelect {
 
     /// Sorts `reply` and applies the limits. A row or group that this removes from the reply of some segments is not in
     /// that of all segments either, so replies can be reduced in any grouping.
-    pub fn reduce_reply(&self, AttributeReply { rows, groups }: &mut AttributeReply) {
+    pub fn reduce_reply(&self, reply: &mut AttributeReply) {
+        let AttributeReply { rows, groups, .. } = reply;
         match &self.output {
             AttributeOutput::FirstRows(order) => order.reduce_rows(rows),
             AttributeOutput::GroupCounts { limit } => reduce_groups(groups, *limit),
@@ -143,12 +162,10 @@ impl AttributeSelect {
                 rows.sort_by_key(|row| row.record)
             }
         }
-    }
-
-    /// Bounds the memory of a `reply` that grows row by row.
-    fn reduce_large_reply(&self, reply: &mut AttributeReply) {
-        if reply.count_entries() / 2 > self.get_limit() {
-            self.reduce_reply(reply);
+        let Some(max_bytes) = self.max_reply_bytes else { return };
+        let size = ReplySize { byte_count: reply.get_memory_bytes(), entry_count: reply.count_entries() };
+        if let excess @ Some(_) = reply.excess.or((size.byte_count > max_bytes).then_some(size)) {
+            *reply = AttributeReply { excess, ..AttributeReply::default() };
         }
     }
 
@@ -261,9 +278,10 @@ impl AttributeSelect {
         data: &SegmentData,
         matches: &RowMask,
     ) -> Result<(), FormatError> {
-        if self.omits_segment(data) {
+        if self.omits_segment(data) || reply.excess.is_some() {
             return Ok(());
         }
+        let mut builder = ReplyBuilder::new(self, reply);
         let (segment, columns) = (&data.segment, self.open_columns(data)?);
         let patched = PatchedRows::new(data, &self.attributes, matches);
         match self.select_in_segment(data, &columns, matches, &patched) {
@@ -276,20 +294,27 @@ impl AttributeSelect {
                     rows.iterate_rows().map(|row| (ids.map(|ids| ids.get(row)), row)).collect()
                 };
                 for (id, row) in entries {
+                    if builder.is_oversized() {
+                        break;
+                    }
                     let keys = patched.read_keys(&columns, row)?;
                     let position = segment.get_first_position() + row as u32;
-                    reply.rows.push(KeyedRow { keys, id, position, record: segment.get_record(row) });
-                    self.reduce_large_reply(reply);
+                    builder.add_row(KeyedRow { keys, id, position, record: segment.get_record(row) });
                 }
             }
             Selection::Groups(groups) => {
                 for (codes, count) in groups {
+                    if builder.is_oversized() {
+                        break;
+                    }
                     let keys = columns.iter().zip(codes).map(|(column, code)| column.decode_key(code));
-                    reply.groups.push((keys.collect::<Result<_, _>>()?, count));
+                    builder.add_group(keys.collect::<Result<_, _>>()?, count);
                 }
                 for (row, row_count) in patched.count_equal_rows(&columns) {
-                    reply.add_groups(patched.read_keys(&columns, row)?, row_count, self.get_limit());
-                    self.reduce_large_reply(reply);
+                    if builder.is_oversized() {
+                        break;
+                    }
+                    builder.add_element_groups(patched.read_keys(&columns, row)?, row_count);
                 }
             }
         }

@@ -4,6 +4,7 @@
 use pagevec_error::unwind_if_cancelled;
 use rustc_hash::FxHashMap;
 
+use super::reply_builder::ReplyBuilder;
 use super::{AttributeOutput, AttributeReply, AttributeSelect, KeyedRow};
 use crate::{Patch, SelectMatch, ValueKey};
 
@@ -19,7 +20,8 @@ impl AttributeSelect {
         reply: &mut AttributeReply,
         rows: impl Iterator<Item = (SelectMatch, &'a Patch, Vec<ValueKey>)>,
     ) {
-        if let AttributeOutput::GroupCounts { limit } = self.output {
+        let mut builder = ReplyBuilder::new(self, reply);
+        if let AttributeOutput::GroupCounts { .. } = self.output {
             let mut row_counts = FxHashMap::default();
             for (_, patch, stored_keys) in rows {
                 // The combined patches of different rows share their values.
@@ -30,15 +32,19 @@ impl AttributeSelect {
             }
             for ((_, stored_keys), (patch, row_count)) in row_counts {
                 unwind_if_cancelled();
-                reply.add_groups(self.combine_keys(patch, stored_keys), row_count, limit);
-                self.reduce_large_reply(reply);
+                if builder.is_oversized() {
+                    break;
+                }
+                builder.add_element_groups(self.combine_keys(patch, stored_keys), row_count);
             }
         } else {
             for (SelectMatch { id, position, record, .. }, patch, stored_keys) in rows {
                 unwind_if_cancelled();
+                if builder.is_oversized() {
+                    break;
+                }
                 let keys = self.combine_keys(patch, stored_keys);
-                reply.rows.push(KeyedRow { keys, id: Some(id), position, record });
-                self.reduce_large_reply(reply);
+                builder.add_row(KeyedRow { keys, id: Some(id), position, record });
             }
         }
         self.reduce_reply(reply);

@@ -75,7 +75,7 @@ async fn locate_records(
     version: &LoadedVersion,
     positions: Positions,
 ) -> Result<Vec<(u32, Extent)>> {
-    let select = AttributeSelect { attributes: Vec::new(), output: AttributeOutput::RowsAt(positions) };
+    let select = AttributeSelect::new(Vec::new(), AttributeOutput::RowsAt(positions));
     let query = SelectQuery { filter: None, mode: SelectMode::Attributes(select.into()) };
     let runs = version.index.run_set.select_all_runs();
     let reply = query_service.select_in_log_and_runs(namespace, version, runs, true, query).await?;

@@ -369,7 +369,7 @@ impl Searcher for CandidateSearcher<'_> {
             return Ok(BTreeMap::new());
         }
         let scalar_type = self.schema.get_column_type("limit.per", name, false)?;
-        let select = AttributeSelect { attributes: vec![name.to_owned()], output: AttributeOutput::AllRows };
+        let select = AttributeSelect::new(vec![name.to_owned()], AttributeOutput::AllRows);
         let query =
             SelectQuery { filter: Some(Filter::id_in(ids)), mode: SelectMode::Attributes(select.into()) };
         let rows = self.select_rows(query).await?.attributes.rows.into_iter();

@@ -152,6 +152,15 @@ pub struct MemoryPool {
     contention: Notify,
 }
 
+/// The refusal of a request of `byte_count` bytes, by a node that has `max_bytes` for one request.
+pub(crate) fn create_size_error(byte_count: usize, max_bytes: usize) -> Error {
+    let message = format!(
+        "the request needs at least {byte_count} bytes of memory, and this node has {max_bytes} for one request: \
+         divide it, or raise --memory or --request-memory"
+    );
+    Error::new(ErrorCode::InvalidInput, message)
+}
+
 impl MemoryPool {
     /// Creates a pool that shares the capacity of `cache`.
     pub fn new(config: MemoryPoolConfig, cache: PageCache<PageKey>) -> Arc<Self> {
@@ -188,14 +197,7 @@ impl MemoryPool {
     /// Fails with [`ErrorCode::InvalidInput`] if not even the idle pool has `byte_count` bytes.
     pub fn check_size(&self, byte_count: usize) -> Result<()> {
         let max_bytes = self.get_max_reservation_bytes();
-        if byte_count <= max_bytes {
-            return Ok(());
-        }
-        let message = format!(
-            "the request needs at least {byte_count} bytes of memory, and this node has {max_bytes} for one request: \
-             divide it, or raise --memory or --request-memory"
-        );
-        Err(Error::new(ErrorCode::InvalidInput, message))
+        if byte_count <= max_bytes { Ok(()) } else { Err(create_size_error(byte_count, max_bytes)) }
     }
 
     /// Returns a reservation of no bytes.

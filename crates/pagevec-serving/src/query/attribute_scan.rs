@@ -48,9 +48,20 @@ impl<'a> AttributeScan<'a> {
         (self.filter, self.bound) = (Some(filter), None);
     }
 
-    /// Executes `select` on the current attributes. The columns lack the log's patches, so the patched rows are evaluated
-    /// here, and the others on the owners.
+    /// Executes `select` on the current attributes. If its keys are long, it is repeated with more memory.
     pub async fn select_entries(&mut self, select: AttributeSelect) -> Result<AttributeReply> {
+        let mut charge = self.stages.create_reply_charge();
+        loop {
+            let max_reply_bytes = Some(self.stages.get_reply_limit_bytes());
+            let reply = self.scan_entries(AttributeSelect { max_reply_bytes, ..select.clone() }).await?;
+            let Some(size) = reply.excess else { return Ok(reply) };
+            self.stages.raise_reply_limit(size, &mut charge).await?;
+        }
+    }
+
+    /// The columns lack the log's patches, so the patched rows are evaluated here, and the others on the owners. It ends
+    /// with the first reply that has an excess.
+    async fn scan_entries(&mut self, select: AttributeSelect) -> Result<AttributeReply> {
         let Self { service, namespace, version, .. } = *self;
         let select = Arc::new(select);
         let runs = version.select_runs(self.filter.as_ref());
@@ -60,8 +71,9 @@ impl<'a> AttributeScan<'a> {
             None => AttributeReply::default(),
         };
         self.stages.begin_scan();
-        while let Some(ScanStage { runs, includes_log }) =
-            self.stages.plan_stage(&runs, select.get_limit())?
+        while reply.excess.is_none()
+            && let Some(ScanStage { runs, includes_log }) =
+                self.stages.plan_stage(&runs, select.get_limit())?
         {
             let query = self.create_query(select.clone(), is_patched.clone().map(|filter| !filter));
             reply.append(
@@ -116,6 +128,9 @@ impl<'a> AttributeScan<'a> {
                     reply
                 };
                 reply = service.environment.compute(add_rows).await;
+                if reply.excess.is_some() {
+                    return Ok(reply);
+                }
                 self.stages.charge_peak(row_bytes + key_bytes + reply.get_memory_bytes())?;
             }
         }

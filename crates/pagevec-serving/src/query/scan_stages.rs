@@ -1,9 +1,12 @@
 //! Bounds the memory of a select in which every segment can return a full reply, by visiting the runs in stages.
 
 use pagevec_error::Result;
+use pagevec_index::ReplySize;
 
 use super::backend::ReadSet;
+use super::quota::CandidateCharge;
 use super::service::QueryService;
+use crate::memory_pool::create_size_error;
 use crate::segments::RunSelection;
 
 /// The replies of one stage take at most this fraction of the largest reservation, unless they are from one run.
@@ -12,6 +15,8 @@ const STAGE_MEMORY_DIVISOR: usize = 8;
 const INITIAL_ENTRY_BYTES: usize = 256;
 /// An entry exists on its owner or in a message, and decoded.
 const ENTRY_COPY_COUNT: usize = 2;
+/// A smaller reply is never repeated or refused before its charge, however small the memory pool is.
+pub(super) const MIN_REPLY_LIMIT_BYTES: usize = 1 << 20;
 
 pub(super) struct ScanStage {
     pub runs: RunSelection,
@@ -22,7 +27,12 @@ pub(super) struct ScanStage {
 pub(super) struct ScanStages<'a> {
     reads: &'a ReadSet,
     max_stage_bytes: usize,
+    max_reservation_bytes: usize,
+    /// No reply grows beyond twice this size.
+    reply_limit_bytes: usize,
     charged_bytes: usize,
+    /// The `entry_bytes` with which a scan begins.
+    initial_entry_bytes: usize,
     entry_bytes: usize,
     /// The end of the last stage, if there was one.
     end_run_index: Option<usize>,
@@ -32,10 +42,15 @@ impl<'a> ScanStages<'a> {
     pub fn new(service: &QueryService, reads: &'a ReadSet) -> Self {
         // The stages of all queries of a request leave at least half of the reservation for the results.
         let divisor = STAGE_MEMORY_DIVISOR.max(2 * reads.query_count);
+        let max_reservation_bytes = service.memory_pool.get_max_reservation_bytes();
+        let max_stage_bytes = max_reservation_bytes / divisor;
         Self {
             reads,
-            max_stage_bytes: service.memory_pool.get_max_reservation_bytes() / divisor,
+            max_stage_bytes,
+            max_reservation_bytes,
+            reply_limit_bytes: (max_stage_bytes / ENTRY_COPY_COUNT).max(MIN_REPLY_LIMIT_BYTES),
             charged_bytes: 0,
+            initial_entry_bytes: INITIAL_ENTRY_BYTES,
             entry_bytes: INITIAL_ENTRY_BYTES,
             end_run_index: None,
         }
@@ -46,9 +61,31 @@ impl<'a> ScanStages<'a> {
         self.max_stage_bytes / ENTRY_COPY_COUNT
     }
 
+    /// Returns the [`max_reply_bytes`](pagevec_index::AttributeSelect::max_reply_bytes) of the next scan.
+    pub fn get_reply_limit_bytes(&self) -> usize {
+        self.reply_limit_bytes
+    }
+
+    /// Doubles the limit that a reply of `size` has exceeded, and raises `charge` to it. Fails if that reply needs more
+    /// than the largest reservation.
+    pub async fn raise_reply_limit(&mut self, size: ReplySize, charge: &mut CandidateCharge) -> Result<()> {
+        let max_limit_bytes = self.max_reservation_bytes / ENTRY_COPY_COUNT;
+        if size.byte_count > max_limit_bytes {
+            return Err(create_size_error(ENTRY_COPY_COUNT * size.byte_count, self.max_reservation_bytes));
+        }
+        self.reply_limit_bytes = (2 * self.reply_limit_bytes).max(size.byte_count).min(max_limit_bytes);
+        self.initial_entry_bytes = self.initial_entry_bytes.max(size.byte_count / size.entry_count.max(1));
+        charge.grow_to(ENTRY_COPY_COUNT * self.reply_limit_bytes, || ()).await
+    }
+
+    /// Returns an empty charge for [`Self::raise_reply_limit`].
+    pub fn create_reply_charge(&self) -> CandidateCharge {
+        CandidateCharge::new(self.reads.quota.clone())
+    }
+
     /// Makes the next stage begin with the first run.
     pub fn begin_scan(&mut self) {
-        self.entry_bytes = INITIAL_ENTRY_BYTES;
+        self.entry_bytes = self.initial_entry_bytes;
         self.end_run_index = None;
     }
 

@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::limits::MAX_FILTERABLE_STRING_BYTES;
 use pagevec_index::{
-    AttributeOutput, AttributeSelect, KeyedRow, ScalarType, SelectMatch, SelectMode, ValueKey,
+    AttributeOutput, AttributeReply, AttributeSelect, KeyedRow, ScalarType, SelectMatch, SelectMode, ValueKey,
 };
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
+use super::scan_stages::MIN_REPLY_LIMIT_BYTES;
 use super::service::QueryService;
+use crate::memory_pool::create_size_error;
 use crate::namespace::Namespace;
 use crate::packing::pack_by_bytes;
 use crate::versions::LoadedVersion;
@@ -40,6 +42,25 @@ pub(crate) fn pack_key_batches(
 }
 
 impl QueryService {
+    /// Selects the `attributes` of the rows whose positions `output` has. Fails as soon as they exceed the memory of one
+    /// request.
+    pub(super) async fn select_located_rows(
+        &self,
+        namespace: &Namespace,
+        version: &LoadedVersion,
+        attributes: Vec<String>,
+        output: AttributeOutput,
+    ) -> Result<AttributeReply> {
+        let max_bytes = self.memory_pool.get_max_reservation_bytes().max(MIN_REPLY_LIMIT_BYTES);
+        let select = AttributeSelect { attributes, output, max_reply_bytes: Some(max_bytes) };
+        let mode = SelectMode::Attributes(select.into());
+        let reply = self.select_conformed_rows(namespace, version, None, mode).await?.attributes;
+        match reply.excess {
+            Some(size) => Err(create_size_error(size.byte_count, max_bytes)),
+            None => Ok(reply),
+        }
+    }
+
     /// Returns the keys of the attributes `names` for each of `rows`, without the patches of the log. The `rows` must be
     /// distinct matches of a filter that requires ids.
     pub(crate) async fn fetch_stored_keys(
@@ -54,8 +75,7 @@ impl QueryService {
         }
         let mut positions = BTreeMap::<_, RoaringBitmap>::new();
         rows.iter().for_each(|row| _ = positions.entry(row.run_id).or_default().insert(row.position));
-        let select =
-            AttributeSelect { attributes: names.to_vec(), output: AttributeOutput::RowsAt(positions) };
+        let select = AttributeSelect::new(names.to_vec(), AttributeOutput::RowsAt(positions));
         let reply = self
             .select_conformed_rows(namespace, version, None, SelectMode::Attributes(select.into()))
             .await?;

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use pagevec_error::Result;
-use pagevec_index::{
-    AttributeOutput, AttributeSelect, Attributes, ScalarType, SelectMatch, SelectMode, Value, ValueKey,
-};
+use pagevec_index::{AttributeOutput, Attributes, ScalarType, SelectMatch, Value, ValueKey};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
@@ -67,12 +65,8 @@ impl QueryService {
             let mut positions = BTreeMap::<_, RoaringBitmap>::new();
             rows.iter()
                 .for_each(|(_, row)| _ = positions.entry(row.run_id).or_default().insert(row.position));
-            let select = AttributeSelect {
-                attributes: other_names.clone(),
-                output: AttributeOutput::ResidentRowsAt(positions),
-            };
-            let mode = SelectMode::Attributes(select.into());
-            let reply = self.select_conformed_rows(namespace, version, None, mode).await?.attributes;
+            let output = AttributeOutput::ResidentRowsAt(positions);
+            let reply = self.select_located_rows(namespace, version, other_names.clone(), output).await?;
             reads.quota.charge_bytes(reply.get_memory_bytes())?;
             other_keys
                 .extend(reply.rows.into_iter().map(|row| ((row.record.artifact_id, row.position), row.keys)));

@@ -29,10 +29,10 @@ impl VersionReader<'_> {
         let types =
             keys.iter().map(|key| schema.get_column_type("group_by", &key.attribute, key.is_per_element));
         let types = types.collect::<Result<Vec<_>, _>>()?;
-        let select = AttributeSelect {
-            attributes: keys.iter().map(|key| key.attribute.clone()).collect(),
-            output: AttributeOutput::GroupCounts { limit: *limit },
-        };
+        let select = AttributeSelect::new(
+            keys.iter().map(|key| key.attribute.clone()).collect(),
+            AttributeOutput::GroupCounts { limit: *limit },
+        );
         let mut filter = filter.clone();
         filter.iter_mut().try_for_each(|filter| schema.conform_filter(filter))?;
         let reply = AttributeScan::new(service, namespace, version, filter, &state.lookups)

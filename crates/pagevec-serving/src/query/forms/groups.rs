@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pagevec_error::Result;
-use pagevec_index::{
-    AttributeOutput, AttributeSelect, Filter, Operator, RowLocation, ScalarType, SelectMode, Value, ValueKey,
-};
+use pagevec_index::{AttributeOutput, Filter, Operator, RowLocation, ScalarType, Value, ValueKey};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
@@ -24,13 +22,10 @@ impl VersionReader<'_> {
     ) -> Result<FxHashMap<(u128, u32), Group>> {
         let mut positions = BTreeMap::<_, RoaringBitmap>::new();
         rows.iter().for_each(|row| _ = positions.entry(row.run_id).or_default().insert(row.position));
-        let select = AttributeSelect {
-            attributes: limit.attributes.clone(),
-            output: AttributeOutput::RowsAt(positions),
-        };
-        let mode = SelectMode::Attributes(select.into());
-        let reply = self.service.select_conformed_rows(self.namespace, self.version, None, mode).await?;
-        let rows = reply.attributes.rows.into_iter();
+        let (attributes, output) = (limit.attributes.clone(), AttributeOutput::RowsAt(positions));
+        let reply =
+            self.service.select_located_rows(self.namespace, self.version, attributes, output).await?;
+        let rows = reply.rows.into_iter();
         Ok(rows.map(|row| ((row.record.artifact_id, row.position), row.keys)).collect())
     }
 }

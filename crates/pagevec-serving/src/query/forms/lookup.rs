@@ -115,14 +115,14 @@ impl QueryService {
             attributes.extend_from_slice(&group_limit.attributes);
         }
         let scan_limit = request.limit + page.count_max_surplus_rows().min(MAX_SURPLUS_ROW_COUNT);
-        let create_select = |is_id_descending| AttributeSelect {
-            attributes: attributes.clone(),
-            output: AttributeOutput::FirstRows(RowOrder {
+        let create_select = |is_id_descending| {
+            let order = RowOrder {
                 is_descending: request.sort_keys.iter().map(|key| key.is_descending).collect(),
                 is_id_descending,
                 limit: scan_limit,
                 max_group_row_count: request.group_limit.as_ref().map(|limit| limit.max_row_count),
-            }),
+            };
+            AttributeSelect::new(attributes.clone(), AttributeOutput::FirstRows(order))
         };
         let mut scan = AttributeScan::new(self, namespace, version, filter.clone(), reads);
         let mut rows = Vec::new();
