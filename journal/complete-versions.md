@@ -16,4 +16,4 @@ then also released a hold.
 | An archive has records of kept and discarded versions | Store a new archive; filter at each lookup; move the kept records to the head | The head. A new artifact with the recovered version would look like a lost write if the swap failed. The next swap archives them |
 | An archive is missing | Report it; fall back to an older head; refuse unknown keys | Refuse them, until the archive would have expired. A report still lets a repetition restore a deleted row, and an older head discards acknowledged writes. Keyed snapshots, exports and purges still work |
 
-Lengths are not compared. An object store publishes an object whole or not at all, and every read verifies a checksum.
+Lengths were not compared at first, because an object store publishes an object whole or not at all. [A copy of a bucket need not](bugs/recovery-accepts-a-truncated-object.md).

@@ -6,6 +6,6 @@
 
 **Cause.** The error of that PUT, which follows the swaps, ended the command.
 
-**Fix.** It is logged, as after a commit. **Cost.** Without the marker, only the clock orders the next recovery after this one.
+**Fix.** It is logged, as after a commit. **Cost.** Without the marker, [only the clock ordered the next recovery](recovery-without-marker-repeats-a-version.md) after this one.
 
 **Test.** `recovery_reports_its_result_although_the_marker_cannot_be_written`.

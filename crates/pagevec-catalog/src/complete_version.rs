@@ -3,20 +3,24 @@
 use std::cmp::Reverse;
 
 use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, unseal};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::de::DeserializeOwned;
 
+use crate::pins::parse_pinned_version;
 use crate::{
-    ArtifactId, Head, HeadContent, IdempotencyArchive, IdempotencyRecord, InlineRecords, Manifest, Pin,
-    PublicationKind, Receipts, format_part_key, get_epoch, list_artifacts, parse_artifact_id, read_manifest,
+    ArtifactId, ArtifactSize, Head, HeadContent, IdempotencyArchive, IdempotencyRecord, InlineRecords,
+    Manifest, Pin, PublicationKind, Receipts, format_part_key, get_epoch, list_artifact_lengths,
+    list_row_artifacts, parse_artifact_id, read_manifest,
 };
 
-/// One listing of the artifacts of a namespace.
+/// One listing of the artifacts of a namespace. An object that is empty, or shorter than its reference states, counts
+/// as missing.
 pub(crate) struct StoredObjects<'a, R> {
     store: &'a Store,
     namespace: &'a str,
-    keys: FxHashSet<String>,
-    count_run_parts: fn(&R) -> u32,
+    /// The length of each object by its key.
+    lengths: FxHashMap<String, u64>,
+    measure_run: fn(&R) -> ArtifactSize,
 }
 
 impl<'a, R: Clone + PartialEq + DeserializeOwned> StoredObjects<'a, R> {
@@ -24,20 +28,37 @@ impl<'a, R: Clone + PartialEq + DeserializeOwned> StoredObjects<'a, R> {
     pub async fn list_objects(
         store: &'a Store,
         namespace: &'a str,
-        count_run_parts: fn(&R) -> u32,
+        measure_run: fn(&R) -> ArtifactSize,
     ) -> Result<Self, StoreError> {
-        let (artifacts, _) = list_artifacts(store, namespace, 0, |_| true).await?;
-        Ok(Self { store, namespace, keys: artifacts.into_values().flatten().collect(), count_run_parts })
+        let lengths = list_artifact_lengths(store, namespace, |_| true).await?;
+        Ok(Self { store, namespace, lengths, measure_run })
     }
 
     /// Returns the epochs of the listed artifacts.
     pub fn list_epochs(&self) -> FxHashSet<u64> {
-        self.keys.iter().filter_map(|key| parse_artifact_id(key)).map(get_epoch).collect()
+        self.list_ids().map(get_epoch).collect()
+    }
+
+    fn list_ids(&self) -> impl Iterator<Item = ArtifactId> {
+        self.lengths.keys().filter_map(|key| parse_artifact_id(key))
+    }
+
+    /// Returns the versions that the swaps after `version` have pinned, or proposed to pin, in ascending order.
+    pub fn list_later_pinned_versions(&self, version: u64) -> Vec<u64> {
+        let later_ids = self.list_ids().filter(|&id| get_epoch(id) > version);
+        let mut versions = Vec::from_iter(later_ids.filter_map(parse_pinned_version));
+        versions.sort_unstable();
+        versions
+    }
+
+    fn find_incomplete_key(&self, id: ArtifactId, size: ArtifactSize) -> Option<String> {
+        size.find_incomplete_key(self.namespace, id, |key| self.lengths.get(key).copied())
     }
 
     /// Returns the key of `part` of the artifact `id`, if the bucket lacks it.
     pub fn find_missing_part(&self, (id, part): (ArtifactId, u32)) -> Option<String> {
-        Some(format_part_key(self.namespace, id, part)).filter(|key| !self.keys.contains(key))
+        Some(format_part_key(self.namespace, id, part))
+            .filter(|key| self.lengths.get(key).is_none_or(|&length| length == 0))
     }
 
     /// Returns the key of an object that the rows of `head` need and the bucket lacks.
@@ -46,17 +67,8 @@ impl<'a, R: Clone + PartialEq + DeserializeOwned> StoredObjects<'a, R> {
             Err(StoreError::NotFound { key }) => return Ok(Some(key)),
             result => result?,
         };
-        // No row depends on an archive. The next import reports a lost one of receipts.
-        let is_archive = |id: &ArtifactId| {
-            head.import_receipts.archives.iter().any(|archive| archive.id == *id)
-                || head.idempotency_archives.iter().any(|archive| archive.id == *id)
-        };
-        let ids = head.list_artifact_ids().chain(manifest.list_artifact_ids()).filter(|id| !is_archive(id));
-        let run_parts = manifest
-            .runs
-            .iter()
-            .flat_map(|run| (1..(self.count_run_parts)(&run.info)).map(|part| (run.id, part)));
-        Ok(ids.map(|id| (id, 0)).chain(run_parts).find_map(|part| self.find_missing_part(part)))
+        let artifacts = list_row_artifacts(head, &manifest, self.measure_run);
+        Ok(artifacts.into_iter().find_map(|(id, size)| self.find_incomplete_key(id, size)))
     }
 
     /// Like [`Self::find_missing_key`], for the version of `pin`.
@@ -109,7 +121,10 @@ impl<'a, R: Clone + PartialEq + DeserializeOwned> StoredObjects<'a, R> {
 
     /// Returns `head` to the version before its first missing log object, if only writes have changed its rows since.
     fn truncate_log<S, I>(&self, head: &mut Head<S, I>) {
-        let first_missing = head.log.iter().find(|entry| self.find_missing_part((entry.id, 0)).is_some());
+        let first_missing = head
+            .log
+            .iter()
+            .find(|entry| self.find_incomplete_key(entry.id, entry.get_artifact_size()).is_some());
         let Some(end_version) = first_missing.map(|entry| entry.version) else { return };
         let has_replaced_rows = head.publications.iter().any(|publication| {
             publication.version >= end_version

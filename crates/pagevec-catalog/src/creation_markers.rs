@@ -13,11 +13,12 @@ use futures::{TryStreamExt, stream};
 use pagevec_storage::{ObjectVersion, Priority, Store, StoreError, seal, unseal};
 
 use crate::head_copy::read_replaceable;
-use crate::keys::{ARTIFACT_KEY_END, parse_artifact_directory};
+use crate::keys::{ARTIFACT_KEY_END, format_part_key, make_artifact_id, parse_artifact_directory};
 
 /// Exists once every namespace with artifacts has a marker. A deletion of the markers by prefix removes it too.
 const BACKFILL_KEY: &str = "created/!complete";
 pub(crate) const MARKER_DIRECTORY: &str = "created";
+const VERSION_ARTIFACT_NONCE: u64 = u64::MAX - 2;
 const MAX_SWAP_COUNT: u32 = 4;
 const BACKFILL_CONCURRENCY: usize = 32;
 const BACKFILL_PAGE_SIZE: usize = 1000;
@@ -83,6 +84,13 @@ pub async fn raise_marker_version(store: &Store, namespace: &str, version: u64) 
     Err(StoreError::Unavailable {
         message: format!("other nodes keep replacing {}", format_marker_key(namespace)),
     })
+}
+
+/// Stores an empty artifact whose epoch is the published `version`, for a caller that cannot raise the marker. It is
+/// garbage, so the marker replaces it.
+pub async fn store_version_artifact(store: &Store, namespace: &str, version: u64) -> Result<(), StoreError> {
+    let key = format_part_key(namespace, make_artifact_id(version, VERSION_ARTIFACT_NONCE), 0);
+    store.put_empty_objects(vec![key], Priority::Head).await
 }
 
 fn decode_marker(key: &str, bytes: &[u8]) -> Result<u64, StoreError> {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, Stream, TryStreamExt, stream};
 use pagevec_storage::{ObjectEntry, Priority, Store, StoreError, send_with_fallback};
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::creation_markers::read_marker_version;
@@ -51,6 +52,21 @@ pub async fn list_artifacts(
         }
     }
     Ok((artifacts, rejected_count))
+}
+
+/// Returns the length of each object of the artifacts of `namespace` that `is_selected` accepts, by its key.
+pub async fn list_artifact_lengths(
+    store: &Store,
+    namespace: &str,
+    is_selected: impl Fn(ArtifactId) -> bool,
+) -> Result<FxHashMap<String, u64>, StoreError> {
+    let mut pages = list_artifact_pages(store, namespace, 0, Priority::Background);
+    let mut lengths = FxHashMap::default();
+    while let Some(mut page) = pages.try_next().await? {
+        page.retain(|entry| parse_artifact_id(&entry.key).is_some_and(&is_selected));
+        lengths.extend(page.into_iter().map(|entry| (entry.key, entry.size)));
+    }
+    Ok(lengths)
 }
 
 /// Returns the version whose publication the existence of `id` proves. A log object precedes the swap of its epoch.

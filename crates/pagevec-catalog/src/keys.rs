@@ -38,6 +38,11 @@ pub fn format_part_key(namespace: &str, id: ArtifactId, part: u32) -> String {
     format!("{prefix:02x}/n-{namespace}/{id:032x}-{part}")
 }
 
+/// Returns a glob pattern that matches the keys of all parts of an artifact.
+pub(crate) fn format_artifact_pattern(namespace: &str, id: ArtifactId) -> String {
+    format!("*/n-{namespace}/{id:032x}-*")
+}
+
 /// Returns the artifact of a key from [`format_part_key`].
 pub fn parse_artifact_id(key: &str) -> Option<ArtifactId> {
     let (id, part) = key.rsplit_once('/')?.1.split_once('-')?;

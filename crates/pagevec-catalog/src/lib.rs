@@ -34,6 +34,7 @@ mod receipts;
 mod recovery;
 mod restore;
 mod retention;
+mod row_artifacts;
 mod tombstones;
 pub mod upgrade;
 mod upload_jobs;
@@ -41,7 +42,7 @@ mod upload_jobs;
 pub use backup_history::{BackupMark, MAX_BACKUP_MARK_COUNT, NamespaceHistory};
 pub use creation_markers::{
     StoredMarker, backfill_creation_markers, list_names_with_artifacts, raise_marker_version,
-    read_creation_marker,
+    read_creation_marker, store_version_artifact,
 };
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
@@ -51,7 +52,7 @@ pub use features::{
 };
 pub use garbage::{
     GarbageCollector, ListingStatistics, find_artifact_version, find_proposed_version, find_proven_version,
-    list_artifacts,
+    list_artifact_lengths, list_artifacts,
 };
 pub use head::{Head, IndexPointer, Job, JobKind, Publication, PublicationKind, RecallAlarm};
 pub use head_copy::{HeadCopy, HeadPair};
@@ -83,4 +84,5 @@ pub use receipts::{AppliedCounts, Receipt, Receipts, RequestStatus};
 pub use recovery::{ImportRecovery, Recovery, RecoveryError, recover_head};
 pub use restore::{RestoreProgress, RestoreStep};
 pub use retention::{PinCache, Retained, read_manifest};
+pub use row_artifacts::{ArtifactSize, list_row_artifacts};
 pub use tombstones::{HeadListing, ListedHead, list_heads, update_tombstones};

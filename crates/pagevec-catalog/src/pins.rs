@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::upgrade::decode_pinned_head;
-use crate::{ArtifactId, Head, Job, JobKind, format_part_key, make_artifact_id};
+use crate::{ArtifactId, Head, Job, JobKind, format_part_key, get_epoch, make_artifact_id};
 
 /// Retains the artifact `head_id` and everything that the head in it references.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +63,11 @@ pub(crate) struct PinnedHead<S, I> {
 /// Competing swaps store equal bytes under this id.
 fn get_pinned_head_id(version: u64) -> ArtifactId {
     make_artifact_id(version + 1, u64::MAX - 1)
+}
+
+/// Returns the version whose head the artifact `id` holds, if it is a [`Pin::head_id`].
+pub(crate) fn parse_pinned_version(id: ArtifactId) -> Option<u64> {
+    get_epoch(id).checked_sub(1).filter(|&version| get_pinned_head_id(version) == id)
 }
 
 impl Pin {

@@ -16,8 +16,8 @@ use crate::head_history::read_head_history;
 use crate::head_store::decode_head_content;
 use crate::upgrade::{COPY_ARTIFACT_NONCE, UpgradeImports};
 use crate::{
-    ArtifactId, HISTORY_FEATURE, Head, HeadContent, JobKind, LostSnapshot, Pin, Purge, format_head_copy_key,
-    format_head_key, get_epoch, get_nonce, list_artifacts,
+    ArtifactId, ArtifactSize, HISTORY_FEATURE, Head, HeadContent, JobKind, LostSnapshot, Pin, Purge,
+    format_head_copy_key, format_head_key, get_epoch, get_nonce, list_artifacts,
 };
 
 /// A commit in progress looks like a lost version, until it swaps the copy or deletes its log object.
@@ -35,6 +35,9 @@ pub struct Recovery {
     pub version: u64,
     /// The snapshots and exports of `source_version` that were released, because their objects are missing.
     pub released_pins: Vec<Pin>,
+    /// The versions whose snapshots or exports were created after `source_version`, and are discarded. Only the
+    /// lost head had their names.
+    pub discarded_pin_versions: Vec<u64>,
     /// See [`Head::lost_snapshots`].
     pub lost_snapshots: Vec<LostSnapshot>,
     /// The imports that were cancelled: those that lack an object, and those that are uncommitted in `source_version`,
@@ -76,23 +79,28 @@ pub enum RecoveryError {
     )]
     UnconfirmedVersion { source_version: u64 },
     #[error(
-        "the snapshot or export of version {pinned_version} references the missing object {key}: restore that \
+        "only a newer head has the snapshots or exports of the versions {pinned_versions:?}, which \
+         --accept-data-loss discards, also if they have not been released"
+    )]
+    LaterPins { pinned_versions: Vec<u64> },
+    #[error(
+        "the snapshot or export of version {pinned_version} references the truncated or missing object {key}: restore that \
          object, or pass --accept-data-loss to release the snapshot or export"
     )]
     IncompletePin { pinned_version: u64, key: String },
     #[error(
-        "version {source_version} references the missing object {key}: restore that object, or delete the head \
+        "version {source_version} references the truncated or missing object {key}: restore that object, or delete the head \
          and its copy and pass --accept-data-loss to discard the namespace"
     )]
     MissingObject { source_version: u64, key: String },
     #[error(
-        "version {source_version} references the missing object {key}, and the newest complete version is \
+        "version {source_version} references the truncated or missing object {key}, and the newest complete version is \
          {complete_version}: wait for the replication of that object or restore it, or pass --accept-data-loss to \
          discard every write and delete after version {complete_version}"
     )]
     IncompleteVersion { source_version: u64, key: String, complete_version: u64 },
     #[error(
-        "the committed import {import_id} references the missing object {key}: restore that object, or pass \
+        "the committed import {import_id} references the truncated or missing object {key}: restore that object, or pass \
          --accept-data-loss to cancel the import"
     )]
     IncompleteImport { import_id: u64, key: String },
@@ -206,7 +214,7 @@ pub async fn recover_head<S, I, R>(
     namespace: &str,
     accepts_data_loss: bool,
     list_import_parts: impl AsyncFnOnce(&Head<S, I>) -> Result<Vec<(ArtifactId, u32)>, RecoveryError>,
-    count_run_parts: fn(&R) -> u32,
+    measure_run: fn(&R) -> ArtifactSize,
     recover_imports: impl FnOnce(&mut Head<S, I>, ImportRecovery) -> Vec<u64>,
 ) -> Result<Recovery, RecoveryError>
 where
@@ -233,7 +241,9 @@ where
         mut possible_loss,
     } = inspection;
     let mut head = Head::clone(&source);
-    let objects = StoredObjects::list_objects(store, namespace, count_run_parts).await?;
+    let objects = StoredObjects::list_objects(store, namespace, measure_run).await?;
+    let discarded_pin_versions =
+        if possible_loss.is_some() { objects.list_later_pinned_versions(source.version) } else { Vec::new() };
     if let Some(key) = objects.find_missing_key(&source).await? {
         let mut candidates = vec![(source.clone(), receipts), current.content.clone(), copy.content.clone()];
         candidates.extend(read_head_history(store, namespace).await?);
@@ -250,6 +260,9 @@ where
     let source_version = head.version;
     let last_kept_version = possible_loss.is_some().then_some(source_version);
     let mut losses = Vec::from_iter(possible_loss);
+    if !discarded_pin_versions.is_empty() {
+        losses.push(RecoveryError::LaterPins { pinned_versions: discarded_pin_versions.clone() });
+    }
     let mut incomplete_ids = Vec::new();
     for part in list_import_parts(&head).await? {
         let import_id = get_epoch(part.0);
@@ -299,7 +312,7 @@ where
     head.jobs.retain(|job| !matches!(job.kind, JobKind::Maintenance { .. }));
     // A discarded version may have closed them.
     head.close_upload_jobs();
-    // The marker keeps a second recovery above the first. If it is lost too, only the clock can.
+    // The marker or an artifact keeps a second recovery above the first. If it is lost too, only the clock can.
     let time_ms = store.get_environment().get_unix_time_ms();
     let max_version = source.version.max(current.content.0.version).max(copy.content.0.version);
     let max_version = max_version.max(head.restore.map_or(0, |progress| progress.backup_version));
@@ -330,6 +343,7 @@ where
         source_version,
         version,
         released_pins,
+        discarded_pin_versions,
         lost_snapshots,
         cancelled_import_ids,
         discarded_purge_version,

@@ -71,7 +71,15 @@ impl Simulation {
             let mut accepts_data_loss = false;
             while let Err(error) = self.recover_head(name, accepts_data_loss).await {
                 tracing::debug!(%error, "the recovery failed");
-                accepts_data_loss |= matches!(error, RecoveryError::DataLoss { .. });
+                accepts_data_loss |= match &error {
+                    RecoveryError::SeveralLosses(losses) => {
+                        matches!(
+                            losses[..],
+                            [RecoveryError::DataLoss { .. }, RecoveryError::LaterPins { .. }]
+                        )
+                    }
+                    error => matches!(error, RecoveryError::DataLoss { .. }),
+                };
             }
             self.count_event(if accepts_data_loss { "head recovery with the flag" } else { "head recovery" });
         }

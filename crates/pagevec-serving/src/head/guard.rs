@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::{Either, join, select};
 use pagevec_catalog::{
     HeadCopy, Recovery, RecoveryError, backfill_creation_markers, find_proposed_version, find_proven_version,
-    format_head_key, read_creation_marker,
+    format_head_key, read_creation_marker, store_version_artifact,
 };
 use pagevec_cluster::{Cluster, request_rescan};
 use pagevec_error::{Error, ErrorCode, Result};
@@ -27,6 +27,7 @@ use crate::artifacts::Artifacts;
 use crate::indexer_notifier::IndexerNotifier;
 use crate::later_writes::list_import_parts;
 use crate::namespace::Namespace;
+use crate::object_check::measure_run;
 use crate::state::{Head, HeadPair, ImportState, StoredHead};
 use crate::write::recover_imports;
 
@@ -65,12 +66,15 @@ pub async fn recover_head(
             let parts = list_import_parts(&artifacts, head).await;
             parts.map_err(|error| RecoveryError::UnreadableImport { message: error.message })
         },
-        |run| run.top.part + 1,
+        measure_run,
         recover_imports,
     )
     .await?;
     if let Err(error) = pagevec_catalog::raise_marker_version(store, name, recovery.version).await {
         tracing::warn!(%error, namespace = name, "cannot store the recovered version in the marker");
+        if let Err(error) = store_version_artifact(store, name, recovery.version).await {
+            tracing::warn!(%error, namespace = name, "cannot store the recovered version in an artifact");
+        }
     }
     request_rescan(store).await?;
     Ok(recovery)

@@ -14,7 +14,7 @@ use super::import_order::upload_import;
 use super::*;
 
 /// Counts the rows without a check against the model.
-async fn request_count(simulation: &Simulation, index: usize) -> Result<u64, ErrorCode> {
+pub(super) async fn request_count(simulation: &Simulation, index: usize) -> Result<u64, ErrorCode> {
     let result = simulation.call_node(index, async |node| node.count(&SCOPE, None).await).await;
     result.map(|outcome| outcome.count).map_err(|error| error.code)
 }
@@ -500,6 +500,25 @@ fn consecutive_recoveries_have_increasing_versions() {
             let recovery = recover_old_head(&simulation, old_head).await;
             assert!(recovery.version > version, "{recovery:?} follows version {version}");
             assert_eq!(request_count(&simulation, 0).await, Ok(row_count));
+            version = recovery.version;
+        }
+    });
+}
+
+#[test]
+fn consecutive_recoveries_have_increasing_versions_although_the_marker_cannot_be_written() {
+    run_scenario(create_query_topology(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..4).await;
+        let mut version = simulation.recover_head(NAME, false).await.unwrap().version;
+        delete_rows(&simulation, 0..1).await;
+        let old_head = simulation.get_object(&format_head_key(NAME));
+        let is_marker_write = |_, access, key: &str| access != Access::Get && key.starts_with("created/");
+        let failing_requests = Some((is_marker_write as _, Duration::from_millis(30)));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        for _ in 0..3 {
+            let recovery = recover_old_head(&simulation, old_head.clone()).await;
+            assert!(recovery.version > version, "{recovery:?} follows version {version}");
+            assert_eq!(request_count(&simulation, 0).await, Ok(3));
             version = recovery.version;
         }
     });

@@ -9,9 +9,9 @@ use pagevec_simulation::{Patch, Query, Topology, run_scenario};
 use super::*;
 
 /// No generated row has this group, so every summary and key index rules it out.
-const NEW_GROUP: Patch = Patch { group: Some(70), serial: None };
+pub(super) const NEW_GROUP: Patch = Patch { group: Some(70), serial: None };
 
-async fn flush_patch(simulation: &Simulation, ids: impl IntoIterator<Item = u64>, patch: Patch) {
+pub(super) async fn flush_patch(simulation: &Simulation, ids: impl IntoIterator<Item = u64>, patch: Patch) {
     simulation.write(0, NAME, SHAPE, Write::from_patch(ids, patch)).await.unwrap();
     simulation.wait_until("the flush", || simulation.get_head(NAME).log.is_empty()).await;
 }

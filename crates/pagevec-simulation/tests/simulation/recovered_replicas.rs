@@ -12,7 +12,9 @@ use pagevec_serving::state::{Head, HeadContent};
 use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 use tokio::time::sleep;
 
+use super::head_forks::request_count;
 use super::import_order::{ROWS_PART, block_reads, upload_import};
+use super::overlays::{NEW_GROUP, flush_patch};
 use super::purges::wait_for_erasure;
 use super::*;
 
@@ -21,6 +23,15 @@ async fn create_replica(simulation: &Simulation) {
     index_rows(simulation, 0, 0..100).await;
     INDEXERS.for_each(|index| simulation.kill_node(index));
     simulation.disable_model();
+}
+
+/// Returns the keys of the validation set and of the splitters, on which no row depends.
+fn list_replaceable_keys(simulation: &Simulation) -> Vec<String> {
+    let mut ids =
+        Vec::from_iter(read_manifest(simulation).regions.values().filter_map(|region| region.splitter_id));
+    assert!(!ids.is_empty(), "the index has no splitter");
+    ids.push(simulation.get_head(NAME).index.unwrap().validation_set_id);
+    ids.into_iter().map(|id| format_part_key(NAME, id, 0)).collect()
 }
 
 /// Deletes the row `id` with the idempotency key `id`, and returns the version in the response.
@@ -224,7 +235,9 @@ fn recovery_reports_a_snapshot_that_lacks_any_one_of_its_objects() {
         delete_rows(&simulation, 0..1).await;
         simulation.create_snapshot(0, NAME, "hold").await.unwrap();
         let pin = simulation.get_head(NAME).list_snapshots().next().unwrap().2.clone();
-        let pinned_keys = Vec::from_iter(simulation.list_objects(NAME).into_keys());
+        let replaceable_keys = list_replaceable_keys(&simulation);
+        let mut pinned_keys = Vec::from_iter(simulation.list_objects(NAME).into_keys());
+        pinned_keys.retain(|key| !replaceable_keys.contains(key));
         delete_rows(&simulation, 1..190).await;
         simulation.purge_namespace(0, NAME).await.unwrap();
         simulation.wait_until_settled(NAME).await;
@@ -245,6 +258,97 @@ fn recovery_reports_a_snapshot_that_lacks_any_one_of_its_objects() {
         let head = read_stored_head(&simulation);
         let expected = LostSnapshot { name: "hold".into(), original_version: pin.version };
         assert_eq!(head.lost_snapshots, [expected]);
+    });
+}
+
+#[test]
+fn recovery_keeps_every_delete_and_snapshot_without_the_validation_set_and_the_splitters() {
+    for is_head_lost in [false, true] {
+        run_scenario(Topology::default(), async |simulation| {
+            index_rows(&simulation, 0, 0..100).await;
+            INDEXERS.for_each(|index| simulation.kill_node(index));
+            simulation.create_snapshot(0, NAME, "hold").await.unwrap();
+            let version = delete_rows(&simulation, 0..10).await;
+            let replaceable_keys = list_replaceable_keys(&simulation);
+            simulation.disable_model();
+            for key in replaceable_keys {
+                simulation.replace_object(&key, None).unwrap();
+            }
+            if is_head_lost {
+                simulation.replace_object(&format_head_key(NAME), None);
+            }
+            let recovery = simulation.recover_head(NAME, false).await.unwrap();
+            assert_eq!((recovery.source_version, recovery.released_pins), (version, Vec::new()));
+            INDEXERS.for_each(|index| simulation.restart_node(index));
+            sleep(Duration::from_secs(300)).await;
+            let head = read_stored_head(&simulation);
+            assert!(head.log.is_empty() && head.list_snapshots().count() == 1, "{head:?}");
+            assert_eq!(request_count(&simulation, 0).await, Ok(90));
+        });
+    }
+}
+
+#[test]
+fn recovery_reports_a_truncated_log_object_run_or_overlay() {
+    let mut topology = Topology::default();
+    topology.indexer.max_run_part_bytes = 1000;
+    run_scenario(topology, async |simulation| {
+        index_rows(&simulation, 0, 0..200).await;
+        flush_patch(&simulation, 10..20, NEW_GROUP).await;
+        simulation.wait_until_settled(NAME).await;
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        let complete_version = delete_rows(&simulation, 0..1).await;
+        delete_rows(&simulation, 1..2).await;
+        let run = read_manifest(&simulation).runs.pop().unwrap();
+        assert!(run.info.top.part > 1, "the run has too few parts");
+        let log_id = simulation.get_head(NAME).log.last().unwrap().id;
+        simulation.disable_model();
+        let truncate_object = |key: &str, removed_byte_count: usize| {
+            let bytes = simulation.get_object(key).unwrap();
+            simulation
+                .replace_object(key, Some(bytes.slice(..bytes.len().saturating_sub(removed_byte_count))))
+        };
+        let overlay_id = run.overlay.layers[0].artifact_id;
+        for (id, part) in [(log_id, 0), (overlay_id, 0), (run.id, 1), (run.id, run.info.top.part)] {
+            for removed_byte_count in [1, usize::MAX] {
+                let key = format_part_key(NAME, id, part);
+                let bytes = truncate_object(&key, removed_byte_count);
+                let message = simulation.recover_head(NAME, false).await.unwrap_err().to_string();
+                assert!(message.contains(&format!("/{id:032x}-")), "{key}: {message}");
+                let check = simulation.call_node(0, async |node| node.check_row_objects(&SCOPE).await);
+                let message = check.await.unwrap_err().message;
+                assert!(message.contains(&format!("/{id:032x}-")), "{key}: {message}");
+                simulation.replace_object(&key, bytes);
+            }
+        }
+
+        truncate_object(&format_part_key(NAME, log_id, 0), 1);
+        let source_version = simulation.recover_head(NAME, true).await.unwrap().source_version;
+        assert!(source_version >= complete_version, "{source_version}");
+        assert_eq!(request_count(&simulation, 0).await, Ok(199));
+    });
+}
+
+#[test]
+fn recovery_of_an_older_head_reports_the_snapshots_that_were_created_after_it() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..100).await;
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        simulation.create_snapshot(0, NAME, "kept").await.unwrap();
+        let old_head = simulation.get_object(&format_head_key(NAME));
+        simulation.create_snapshot(0, NAME, "hold").await.unwrap();
+        let pinned_versions = vec![simulation.get_head(NAME).list_snapshots().last().unwrap().2.version];
+        simulation.disable_model();
+        simulation.replace_object(&format_head_key(NAME), old_head);
+        simulation.replace_object(&format_head_copy_key(NAME), None);
+        let error = simulation.recover_head(NAME, false).await.unwrap_err();
+        let expected = RecoveryError::LaterPins { pinned_versions: pinned_versions.clone() };
+        assert!(matches!(&error, RecoveryError::SeveralLosses(losses) if losses[1] == expected), "{error}");
+        assert_eq!(
+            simulation.recover_head(NAME, true).await.unwrap().discarded_pin_versions,
+            pinned_versions
+        );
+        assert_eq!(read_stored_head(&simulation).list_snapshots().count(), 1);
     });
 }
 

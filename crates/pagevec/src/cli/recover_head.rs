@@ -45,8 +45,13 @@ pub async fn run_recover_head(arguments: RecoverHeadArguments) -> anyhow::Result
         let description =
             pin.name.as_ref().map_or("an export".to_owned(), |name| format!("snapshot {name:?}"));
         print_line!(
-            "{namespace}: released {description} of version {}, whose objects are missing",
+            "{namespace}: released {description} of version {}, whose objects are missing or truncated",
             pin.version
+        );
+    }
+    for version in &recovery.discarded_pin_versions {
+        print_line!(
+            "{namespace}: discarded the snapshot or export of version {version}, whose name only the lost head had"
         );
     }
     for snapshot in &recovery.lost_snapshots {
