@@ -10,4 +10,4 @@
 
 **Cost.** A script that deletes the namespace before it repeats a first import uploads all parts again. The metadata and the list of namespaces still omit such a namespace.
 
-**Test.** `deleting_a_namespace_that_has_only_an_upload_erases_its_parts`.
+**Test.** `deleting_a_namespace_that_has_only_an_upload_erases_its_parts`. `a_namespace_that_has_only_an_upload_is_listed` is expected to fail.

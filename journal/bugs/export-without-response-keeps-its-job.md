@@ -10,4 +10,4 @@
 
 **Cost.** Such a command fails up to 30 s later. If no node answers that request either, the job remains until its expiry or the next export to that output.
 
-**Test.** `an_export_releases_a_job_that_no_response_has_named`.
+**Test.** `an_export_releases_a_job_that_no_response_has_named`. `an_export_that_gets_no_response_at_all_leaves_no_job` is expected to fail: a fix needs a short lease that each export renews.

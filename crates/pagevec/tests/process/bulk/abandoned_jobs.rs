@@ -80,6 +80,52 @@ async fn an_export_releases_a_job_that_no_response_has_named() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "the failed export has kept its job")]
+async fn an_export_that_gets_no_response_at_all_leaves_no_job() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &["--role", "query"]).await;
+    node.api.upsert_row("docs", 1).await.expect_success();
+    let has_begun = std::sync::Arc::new(std::sync::OnceLock::new());
+    let proxy = start_proxy(&node.api, move |request| {
+        let has_begun = has_begun.clone();
+        async move {
+            if has_begun.get().is_none() {
+                let (is_lost, response) = (request.path.ends_with("/exports"), request.forward().await);
+                if !is_lost {
+                    return response;
+                }
+                assert_eq!(response.0, StatusCode::OK);
+                has_begun.get_or_init(|| ());
+            }
+            (StatusCode::BAD_GATEWAY, Default::default())
+        }
+    })
+    .await;
+    let mut command = create_bulk_command("export", &proxy, "docs", directory.path());
+    let message = expect_failure(command.args(["--no-discovery", "--retry-timeout", "0s"])).await;
+    assert!(message.contains("an export may stay open"), "{message}");
+    let export_count = get_metadata(&node.api).await["open_export_ids"].as_array().unwrap().len();
+    assert!(export_count <= 1, "the command has opened {export_count} exports");
+    assert_eq!(export_count, 0, "the failed export has kept its job");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the listing omits a namespace with stored rows")]
+async fn a_namespace_that_has_only_an_upload_is_listed() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    node.api.upsert_row("other", 1).await.expect_success();
+    let id = send_request(&node.api, Method::POST, "/imports", json!({})).await.expect_success()["import_id"]
+        .take();
+    let rows = json!({"upsert_rows": [{"id": 1, "vector": [1]}]});
+    send_request(&node.api, Method::PUT, &format!("/imports/{id}/parts/0"), rows).await.expect_success();
+    let page = node.api.get_path("/v1/namespaces").await.expect_success();
+    let names = Vec::from_iter(page["namespaces"].as_array().unwrap().iter().map(|entry| &entry["id"]));
+    assert_eq!(names.last(), Some(&&json!("other")));
+    assert_eq!(names, ["docs", "other"], "the listing omits a namespace with stored rows");
+}
+
 /// Kills the export of `create_command` at its release, which takes effect if `is_released`. Returns the command.
 pub(super) async fn kill_releasing_export(
     api: &Api,
