@@ -38,6 +38,8 @@ pub struct BackupStatus {
     pub discarded_versions: Vec<std::ops::Range<u64>>,
     /// Those that do not expire, oldest first.
     pub snapshots: Vec<BackupSnapshot>,
+    /// The imports that are committed, and whose rows the version lacks.
+    pub unpublished_import_ids: Vec<u64>,
     /// Set during a restore.
     pub restore: Option<RestoreProgress>,
 }
@@ -58,6 +60,7 @@ impl BackupStatus {
             history: head.get_history(),
             discarded_versions: head.discarded_versions.clone(),
             snapshots: snapshots.collect(),
+            unpublished_import_ids: list_committed_imports(head).map(|(job_id, _)| job_id).collect(),
             restore: head.restore,
         }
     }

@@ -1,6 +1,6 @@
 //! `pagevec backup`: one generation of a destination.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use super::cleanup::{
     delete_unused_files, list_confirmed_files, list_uncommitted_files, write_with_eviction,
 };
 use super::files::is_disk_full;
-use super::index::{BackupIndex, FailureRecord, NamespaceRecord};
+use super::index::{BackupIndex, FailureRecord, NamespaceRecord, warn_of_unpublished_imports};
 use super::namespace_backup::{NamespaceFailure, back_up_namespace};
 use super::packs::{DIGESTS_SUFFIX, PackDigests, ROWS_SUFFIX, StoredPack, format_namespace_tag};
 use super::{PARALLEL_NAMESPACE_COUNT, SharedArguments, get_unix_time_ms, report_failures};
@@ -44,6 +44,8 @@ pub struct BackupContext {
     pub stop_signal: StopSignal,
     /// The bytes of the packs that this command has stored.
     pub written_bytes: Cell<u64>,
+    /// See [`BackupIndex::unpublished_imports`]. Each attempt replaces the entry of its namespace.
+    pub unpublished_imports: RefCell<BTreeMap<String, Vec<u64>>>,
     pub mark: BackupMark,
     previous_index: BackupIndex,
 }
@@ -201,6 +203,7 @@ pub async fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
         concurrency: shared.concurrency.get(),
         stop_signal: listen_for_stop()?.boxed().shared(),
         written_bytes: Cell::new(0),
+        unpublished_imports: RefCell::default(),
         mark: catalog.compute_mark(&directory)?,
         directory,
         catalog,
@@ -221,8 +224,11 @@ pub async fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
     }
     context.retry_with_free_space(&mut index, &mut failures).await?;
     anyhow::ensure!(!context.is_stopped(), "stopped by a signal; the previous backup is unchanged");
+    index.unpublished_imports = context.unpublished_imports.take();
     let mut errors = Vec::new();
     for NamespaceFailure { name, error, pending_packs } in failures {
+        let previous_import_ids = previous_index.unpublished_imports.get(&name).cloned();
+        index.unpublished_imports.insert(name.clone(), previous_import_ids.unwrap_or_default());
         index
             .namespaces
             .extend(previous_index.namespaces.get(&name).map(|record| (name.clone(), record.clone())));
@@ -241,6 +247,14 @@ pub async fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
             };
             index.failures.entry(name.clone()).or_insert(failure);
         }
+    }
+    index.unpublished_imports.retain(|_, import_ids| !import_ids.is_empty());
+    for (name, import_ids) in &index.unpublished_imports {
+        warn_of_unpublished_imports(
+            name,
+            import_ids,
+            "keep their files until a backup has followed their publication",
+        );
     }
     run_until_stopped(context.stop_signal.clone(), async {
         write_with_eviction(directory, &index, async || catalog.commit_index(directory, &index).await)

@@ -3,6 +3,7 @@
 //! The names of fields are the stored format: see `docs/internals/format.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use pagevec_node::{
     BackupMark, BackupSnapshot, BackupStatus, LostSnapshot, NamespaceHistory, VersionMetadata,
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::packs::Pack;
 use crate::bulk::protocol::WireSchema;
+use crate::output::eprint_line;
 
 /// The positions of rows, by the name of their pack.
 pub type RowSet = BTreeMap<String, RoaringBitmap>;
@@ -22,6 +24,10 @@ pub struct BackupIndex {
     pub namespaces: BTreeMap<String, NamespaceRecord>,
     /// The namespaces for which the command of this index has failed, by name.
     pub failures: BTreeMap<String, FailureRecord>,
+    /// The ids of the imports that were committed, but not published, when the backup of their namespace began. One that
+    /// exists only for such imports is not in `namespaces`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unpublished_imports: BTreeMap<String, Vec<u64>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,19 +109,11 @@ impl NamespaceRecord {
             HistoryRelation::Deleted
         } else if status.created_at_ms != self.current.metadata.created_at_ms {
             HistoryRelation::Recreated
-        } else if self.is_rolled_back(status) {
+        } else if list_rolled_back_versions(status).any(|versions| versions.contains(&self.version)) {
             HistoryRelation::RolledBack
         } else {
             HistoryRelation::Successor
         }
-    }
-
-    fn is_rolled_back(&self, status: &BackupStatus) -> bool {
-        // The restore of a backup discards versions too, and then ends a range of skipped ones.
-        status.discarded_versions.iter().any(|discarded| {
-            discarded.contains(&self.version)
-                && status.history.skipped_versions.iter().all(|skipped| skipped.end != discarded.end)
-        })
     }
 
     /// Returns the content of a snapshot that the cluster has lost.
@@ -141,6 +139,23 @@ impl NamespaceRecord {
     }
 }
 
+/// Returns the versions that the restores of snapshots have undone.
+pub fn list_rolled_back_versions(status: &BackupStatus) -> impl Iterator<Item = Range<u64>> {
+    // The restore of a backup discards versions too, and then ends a range of skipped ones.
+    let is_rollback = |discarded: &&Range<u64>| {
+        status.history.skipped_versions.iter().all(|skipped| skipped.end != discarded.end)
+    };
+    status.discarded_versions.iter().filter(is_rollback).cloned()
+}
+
 pub fn is_same_snapshot(snapshot: &BackupSnapshot, lost: &LostSnapshot) -> bool {
     snapshot.name == lost.name && snapshot.original_version == lost.original_version
+}
+
+/// Prints an entry of [`BackupIndex::unpublished_imports`].
+pub fn warn_of_unpublished_imports(name: &str, import_ids: &[u64], remedy: &str) {
+    eprint_line!(
+        "warning: {name}: the backup can lack the rows of the imports {import_ids:?}, which were committed but not \
+         published when it began; {remedy}"
+    );
 }

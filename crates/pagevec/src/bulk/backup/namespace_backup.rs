@@ -15,7 +15,9 @@ use super::comparison::{MissingRows, RowComparison};
 use super::destination::BackupContext;
 use super::files::is_disk_full;
 use super::get_unix_time_ms;
-use super::index::{HistoryRelation, NamespaceRecord, RowSet, VersionRecord, is_same_snapshot};
+use super::index::{
+    HistoryRelation, NamespaceRecord, RowSet, VersionRecord, is_same_snapshot, list_rolled_back_versions,
+};
 use super::packs::{
     PackWriter, StoredPack, begin_comparison, compute_content_hashes, warn_of_unreadable_pack,
 };
@@ -128,16 +130,24 @@ impl NamespaceBackup<'_> {
     }
 
     async fn create_record(&mut self) -> anyhow::Result<Option<NamespaceRecord>> {
-        if !self.get_status().await?.is_readable {
+        // Each import that is committed before this time is in the export, or unpublished in the status.
+        let export_time_ms = Some(get_unix_time_ms());
+        let BackupStatus { is_readable, unpublished_import_ids, .. } = self.get_status().await?;
+        self.context.unpublished_imports.borrow_mut().insert(self.name.to_owned(), unpublished_import_ids);
+        if !is_readable {
             return Ok(None);
         }
         let mut known_versions =
             Vec::from_iter(self.previous.into_iter().flat_map(NamespaceRecord::list_versions).cloned());
         known_versions.retain(|version| self.has_packs_of(version));
-        let export_time_ms = Some(get_unix_time_ms());
         let (version, current) = self.back_up_version(None, &known_versions).await?;
         // It follows the export, so it has each snapshot that protects a row which that version lacks.
-        let BackupStatus { snapshots: live_snapshots, mut history, .. } = self.record_mark().await?;
+        let status = self.record_mark().await?;
+        // The restore of this record lacks their writes, so it must not count as a successor of a backup that has them.
+        let rolled_back_versions =
+            Vec::from_iter(list_rolled_back_versions(&status).filter(|versions| versions.end <= version));
+        let BackupStatus { snapshots: live_snapshots, mut history, .. } = status;
+        history.skipped_versions.extend(rolled_back_versions);
         known_versions.push(current.clone());
         let mut snapshots = Vec::new();
         for snapshot in live_snapshots {

@@ -10,7 +10,9 @@ use pagevec_storage::seal;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::catalog::Catalog;
-use super::index::{BackupIndex, FailureRecord, HistoryRelation, NamespaceRecord, VersionRecord};
+use super::index::{
+    BackupIndex, FailureRecord, HistoryRelation, NamespaceRecord, VersionRecord, warn_of_unpublished_imports,
+};
 use super::{PARALLEL_NAMESPACE_COUNT, SharedArguments, format_time, report_failures};
 use crate::bulk::bucket::split_bucket_url;
 use crate::bulk::export::OutputDirectory;
@@ -47,13 +49,20 @@ pub async fn run_restore(arguments: RestoreArguments) -> anyhow::Result<()> {
     let catalog = Catalog::read_catalog(directory).await.with_context(describe_failure)?;
     let backup = catalog.and_then(|(catalog, _)| Some((catalog.last_backup?, catalog)));
     let (backup, catalog) = backup.with_context(|| format!("{source} has no complete backup"))?;
-    let BackupIndex { namespaces: mut index, failures: mut backup_failures } =
+    let BackupIndex { namespaces: mut index, failures: mut backup_failures, unpublished_imports } =
         catalog.read_index(directory).await.with_context(describe_failure)?;
+    let is_selected = |name: &String| namespaces.is_empty() || namespaces.contains(name);
+    for (name, import_ids) in unpublished_imports.iter().filter(|(name, _)| is_selected(name)) {
+        warn_of_unpublished_imports(
+            name,
+            import_ids,
+            "repeat them, and then the writes and deletes that followed",
+        );
+    }
     for name in &namespaces {
         let is_known = index.contains_key(name) || backup_failures.contains_key(name);
         ensure!(is_known, "the backup in {source} has no namespace {name:?}");
     }
-    let is_selected = |name: &String| namespaces.is_empty() || namespaces.contains(name);
     index.retain(|name, _| is_selected(name));
     backup_failures.retain(|name, _| is_selected(name));
     let pool = &NodePool::connect_to_active_fleet(&shared.pool).await?;

@@ -74,6 +74,19 @@ async fn a_restore_that_a_deletion_has_abandoned_fails() {
 }
 
 #[tokio::test]
+async fn a_restore_does_not_skip_a_namespace_with_a_truncated_object() {
+    let (source, directory) = (Deployment::start_query_node(start_store()).await, create_directory());
+    source.write_rows("docs", json!({"upsert_rows": create_secret_rows(0..10)})).await;
+    run_backup(&source, &directory).await;
+    let mut objects = read_objects(&source.store).await;
+    objects.retain(|_, content| memchr::memmem::find(content, SECRET.as_bytes()).is_some());
+    objects.values_mut().for_each(|content| content.truncate(content.len() - 1));
+    write_objects(&source.store, objects).await;
+    let message = expect_failure(&mut source.create_command("restore", &directory)).await;
+    assert!(message.contains("has lost rows") && message.contains("the bucket lacks 1 of"), "{message}");
+}
+
+#[tokio::test]
 async fn a_restore_does_not_skip_a_namespace_that_lacks_an_object() {
     let (source, directory) = (Deployment::start_query_node(start_store()).await, create_directory());
     source.write_rows("docs", json!({"upsert_rows": create_secret_rows(0..10)})).await;
@@ -123,6 +136,70 @@ async fn a_backup_during_a_first_import_is_continued_after_its_cancellation() {
     source.send_request(Method::DELETE, &import_path, Json::Null).await;
     source.write_rows("docs", json!({"upsert_rows": create_rows(0..5)})).await;
     assert!(run_backup(&source, &directory).await.contains("docs: 5 rows"));
+}
+
+#[tokio::test]
+async fn a_backup_and_its_restore_name_each_committed_import_that_they_lack() {
+    let (source, directory) = (Deployment::start_query_node(start_store()).await, create_directory());
+    source.write_rows("docs", json!({"upsert_rows": create_rows(0..2)})).await;
+    source.upload_import("docs", create_rows(10..20)).await;
+    let import_paths = [
+        source.commit_import("docs", create_rows(2..5)).await,
+        source.commit_import("new", create_rows(0..5)).await,
+    ];
+    let list_warnings = async |deployment: &Deployment, subcommand| {
+        let output = deployment.create_command(subcommand, &directory).output().await.unwrap();
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        Vec::from_iter(
+            stderr.lines().filter_map(|line| Some(line.split_once(", which were committed")?.0.to_owned())),
+        )
+    };
+    let format_warning = |name: &str, paths: &[&String]| {
+        let ids = Vec::from_iter(paths.iter().map(|path| path.rsplit_once('/').unwrap().1));
+        format!("warning: {name}: the backup can lack the rows of the imports [{}]", ids.join(", "))
+    };
+    let expected = [format_warning("docs", &[&import_paths[0]]), format_warning("new", &[&import_paths[1]])];
+    assert_eq!(list_warnings(&source, "backup").await, expected);
+    let target = Deployment::start_empty().await;
+    assert_eq!(list_warnings(&target, "restore").await, expected);
+
+    // A namespace that fails keeps the imports of its previous backup.
+    let later_path = source.commit_import("docs", create_rows(5..8)).await;
+    expect_failure(&mut create_failing_backup(&source, &directory).await).await;
+    assert_eq!(list_warnings(&target, "restore").await, expected);
+
+    source.send_request(Method::DELETE, &import_paths[1], Json::Null).await;
+    let expected = [format_warning("docs", &[&import_paths[0], &later_path])];
+    assert_eq!(list_warnings(&source, "backup").await, expected);
+    assert_eq!(list_warnings(&target, "restore").await, expected);
+}
+
+#[tokio::test]
+async fn the_restore_of_a_rolled_back_namespace_is_no_successor_of_the_undone_backup() {
+    let source = Deployment::start_query_node(start_store()).await;
+    let [kept, undone, latest] = [(); 3].map(|()| create_directory());
+    source.write_rows("docs", json!({"upsert_rows": create_rows(0..2)})).await;
+    run_backup(&source, &kept).await;
+    source.send_request(Method::POST, "/v1/namespaces/docs/snapshots", json!({"name": "early"})).await;
+    source.write_rows("docs", json!({"upsert_rows": create_rows(2..9)})).await;
+    run_backup(&source, &undone).await;
+    source.send_keyed_request(Method::POST, "/v1/namespaces/docs/snapshots/early/restore").await;
+    assert!(run_backup(&source, &latest).await.contains("docs: 2 rows"));
+
+    let target = Deployment::start_empty().await;
+    expect_success(&mut target.create_command("restore", &latest)).await;
+    let mut restore = target.create_command("restore", &undone);
+    restore.args(["--namespace", "docs", "--undo-deletion"]);
+    assert!(expect_failure(&mut restore).await.contains("would overwrite an existing namespace"));
+    for directory in [&kept, &latest] {
+        assert!(
+            expect_output(&mut target.create_command("restore", directory)).await.contains("a successor")
+        );
+        run_backup(&target, directory).await;
+    }
+    target.release_snapshot("early").await;
+    target.delete_namespace("docs").await;
+    assert!(expect_output(&mut restore).await.contains("restored 9 rows"));
 }
 
 #[tokio::test]
