@@ -6,7 +6,7 @@
 
 **Cause.** Lists were only looked for while a type was inferred, and had to be half of the cells.
 
-**Fix.** Each chunk of an undeclared string attribute is checked, also if the namespace has it. A list of strings is refused unless the column has 16 other distinct values, as prose does. One with a comma is refused if lists are at least half of the distinct values.
+**Fix.** Each chunk of an undeclared string attribute is checked, also if the namespace has it. A list of strings is refused unless the column has 16 other distinct values, as prose does. One with a comma is refused if lists are at least half of the distinct values. The notations now include `{matter:12,issue:b}`, `(1, 2)` and R's `c("a", "b")`.
 
 **Cost.** One pattern match per string cell. Text that looks like lists needs its declaration in each import.
 

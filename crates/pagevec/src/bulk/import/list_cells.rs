@@ -18,9 +18,16 @@ static PYTHON_ELEMENT: LazyLock<Regex> = LazyLock::new(|| compile_pattern(PYTHON
 /// NumPy writes no commas.
 static PYTHON_LIST: LazyLock<Regex> =
     LazyLock::new(|| compile_pattern(&format!(r"^\[({PYTHON_STRING})(,?\s+({PYTHON_STRING}))*\]$")));
-/// The notations of DuckDB, and of PostgreSQL and Python's sets and tuples. A colon after the first element indicates an object.
+/// The notations of DuckDB, of PostgreSQL and Python's sets, of tuples, and of R. A colon indicates an object if a quote
+/// or a space is beside it.
 static BRACKETED_LIST: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern(r#"(?s)^(\[([^\[\]]*|['"\[].*)\]|\{(("[^"]*"|'[^']*'|[^"'{},:]*)(,.*)?)\}|\('.*',?\))$"#)
+    let notations = [
+        r#"\[([^\[\]]*|['"\[].*)\]"#,
+        r#"\{("[^"]*"|'[^']*'|([^"'{},:]|:[^\s"'{},])*)(,.*)?\}"#,
+        r"\('.*',?\)|\(-?[\d.]+(, -?[\d.]+)+\)",
+        r#"c\((".*"|-?[\d.]+(, -?[\d.]+)+)\)"#,
+    ];
+    compile_pattern(&format!("(?s)^({})$", notations.join("|")))
 });
 static BRACED_GUID: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"^\{[[:xdigit:]-]{32,36}\}$"));
 

@@ -248,6 +248,9 @@ async fn a_list_in_a_csv_cell_becomes_an_array_or_is_refused() {
         r"['a\tb']",
         "{privileged,hold}",
         "{hold}",
+        "{matter:12,issue:b}",
+        r#"c("a", "b")"#,
+        "(1, 2)",
         "{'a', 'b'}",
     ] {
         let files = [create_column_file(&[cell, "NULL"])];
@@ -258,7 +261,14 @@ async fn a_list_in_a_csv_cell_becomes_an_array_or_is_refused() {
     {
         assert_refused(&[create_column_file(&cells)], "", r#"column "a""#).await;
     }
-    for cell in ["{3F2504E0-4F89-11D3-9A0C-0305E82C3301}", "{'a': 1, 'b': 2}", "[EXT] Re: [draft]", "{}"] {
+    for cell in [
+        "{3F2504E0-4F89-11D3-9A0C-0305E82C3301}",
+        "{'a': 1, 'b': 2}",
+        "{a: 1, b: 2}",
+        "(a, b)",
+        "[EXT] Re: [draft]",
+        "{}",
+    ] {
         assert_rows(&[create_column_file(&[cell])], "", json!([{"id": 0, "a": cell}])).await;
     }
 }
@@ -776,4 +786,22 @@ fn the_schema_flag_extends_the_options_of_an_export() {
 async fn a_csv_file_that_is_truncated_between_two_lines_is_refused() {
     let files = [create_file("a.csv", &"id,vector\n1,[1]\n2,[2]\n"[..16])];
     assert!(read_one_chunk(&files, json!({})).await.is_err(), "the truncated file is accepted");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the date is a string")]
+async fn an_iso_date_in_a_parquet_string_becomes_a_datetime_or_is_refused() {
+    let files = [create_parquet_file(StringArray::from(vec!["2020-01-01"]))];
+    assert_ne!(
+        read_one_chunk(&files, json!({})).await,
+        Ok(json!([{"a": "2020-01-01"}])),
+        "the date is a string"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the amounts are fractions")]
+async fn a_column_of_only_grouped_numbers_has_no_fractions() {
+    let outcome = read_one_chunk(&create_delimited_file('\t', &["1.500", "2.750"]), json!({})).await;
+    assert_ne!(outcome, Ok(json!([{"a": 1.5}, {"a": 2.75}])), "the amounts are fractions");
 }
