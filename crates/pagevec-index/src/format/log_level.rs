@@ -1,5 +1,6 @@
 //! The ids of consecutive log objects, and the rows of runs that they mask.
 
+use std::hint::black_box;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use hashbrown::HashTable;
@@ -8,7 +9,10 @@ use rustc_hash::FxHashMap;
 
 use super::{Extent, FormatError, IdLimit, LogEntry, Segment, SegmentData};
 use crate::IdColumn;
-use crate::rows::{IdHash, IdHashTables, IdReference, NumberSet, RowMask};
+use crate::rows::{IdHash, IdHashTables, IdReference, Key, NumberSet, RowMask};
+
+/// The cache lines of this many lookups fit into the first-level cache.
+const LOOKUP_BATCH_SIZE: usize = 64;
 
 /// Bitmaps by the page of a segment and a number of leading log entries.
 type MaskCache = FxHashMap<(Extent, usize), Arc<RoaringBitmap>>;
@@ -92,8 +96,13 @@ impl Level {
         entry_count: usize,
         segment: &Segment,
     ) -> RowMask {
-        let is_cached = self.lock_cache().contains_key(&self.get_cache_key(segment, entry_count));
+        let is_cached = self.has_cached_positions(entry_count, segment);
         if is_cached { RowMask::default() } else { self.match_paged_hashes(entries, segment) }
+    }
+
+    /// Returns whether [`Self::find_masked_positions`] has its result for `segment`.
+    pub fn has_cached_positions(&self, entry_count: usize, segment: &Segment) -> bool {
+        self.lock_cache().contains_key(&self.get_cache_key(segment, entry_count))
     }
 
     /// Returns whether this level changes `id` within the first `entry_count` entries. `hash` is that of `id`.
@@ -101,6 +110,32 @@ impl Level {
     pub fn masks_id(&self, entries: &[LogEntry], entry_count: usize, id: IdReference<'_>, hash: u64) -> bool {
         self.find_changes(entries, id, hash)
             .is_some_and(|changes| (changes.first_entry_index as usize) < entry_count)
+    }
+
+    /// Returns the positions of those `rows` of `segment` for whose ids [`Self::masks_id`] is true.
+    fn select_masked_rows<'a>(
+        &self,
+        entries: &[LogEntry],
+        entry_count: usize,
+        segment: &Segment,
+        mut rows: impl Iterator<Item = (Key<'a>, usize)>,
+    ) -> RoaringBitmap {
+        let (mut batch, mut positions) = (Vec::with_capacity(LOOKUP_BATCH_SIZE), RoaringBitmap::new());
+        loop {
+            let next_rows = rows.by_ref().take(LOOKUP_BATCH_SIZE);
+            batch.extend(next_rows.map(|(key, row)| (IdReference::Key(key), key.compute_hash(), row as u32)));
+            if batch.is_empty() {
+                return positions;
+            }
+            // A lookup has four dependent cache misses. Those of a batch overlap in these loops, which compare no id.
+            let matches = batch.iter().filter_map(|&(_, hash, _)| self.changes.find(hash, |_| true).copied());
+            for changes in Vec::from_iter(matches) {
+                black_box(changes.get_id(entries));
+            }
+            let masked_rows =
+                batch.drain(..).filter(|&(id, hash, _)| self.masks_id(entries, entry_count, id, hash));
+            positions.extend(masked_rows.map(|(_, _, row)| segment.get_first_position() + row));
+        }
     }
 
     /// Like [`Self::find_masked_positions`] for a `segment` with the resident `ids`, but it builds no table. That of a large
@@ -116,11 +151,8 @@ impl Level {
         if let Some(positions) = self.lock_cache().get(&cache_key) {
             return positions.clone();
         }
-        let rows = (0..ids.len()).filter(|&row| {
-            let id = IdReference::Key(ids.get_key(row));
-            self.masks_id(entries, entry_count, id, id.compute_hash())
-        });
-        let positions = rows.map(|row| segment.get_first_position() + row as u32).collect();
+        let rows = (0..ids.len()).map(|row| (ids.get_key(row), row));
+        let positions = self.select_masked_rows(entries, entry_count, segment, rows);
         self.lock_cache().entry(cache_key).or_insert(Arc::new(positions)).clone()
     }
 
@@ -135,23 +167,19 @@ impl Level {
         if let Some(positions) = self.lock_cache().get(&cache_key) {
             return Ok(positions.clone());
         }
-        let is_masked = |id: IdReference<'_>| self.masks_id(entries, entry_count, id, id.compute_hash());
-        let get_position = |row: usize| segment.get_first_position() + row as u32;
-        let positions: RoaringBitmap = match segment.get_resident_ids() {
+        let positions = match segment.get_resident_ids() {
             Some(ids) => {
                 let fingerprints = self.hashes.get_fingerprints(self.list_ids(entries));
                 let candidates = RowMask::from_words(ids.len(), |rows| {
                     ids.match_members(rows, |numbers, rows| numbers.match_set(rows, fingerprints), |_| true)
                 });
-                let rows =
-                    candidates.iterate_rows().filter(|&row| is_masked(IdReference::Key(ids.get_key(row))));
-                rows.map(get_position).collect()
+                let rows = candidates.iterate_rows().map(|row| (ids.get_key(row), row));
+                self.select_masked_rows(entries, entry_count, segment, rows)
             }
             None => {
                 let candidates =
                     data.list_paged_ids(&self.match_paged_hashes(entries, segment), IdLimit::UNLIMITED)?;
-                let matches = candidates.into_iter().filter(|&(key, _)| is_masked(IdReference::Key(key)));
-                matches.map(|(_, row)| get_position(row)).collect()
+                self.select_masked_rows(entries, entry_count, segment, candidates.into_iter())
             }
         };
         Ok(self.lock_cache().entry(cache_key).or_insert(Arc::new(positions)).clone())

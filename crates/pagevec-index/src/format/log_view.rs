@@ -136,6 +136,17 @@ impl LogView {
         levels.map(|level| level.look_up_masked_positions(&self.entries, entry_count, segment, ids)).collect()
     }
 
+    /// Returns whether [`Self::find_masked_positions`] must build the bitmap of a level with at least `min_id_count` ids.
+    pub(crate) fn lacks_large_bitmap(
+        &self,
+        min_id_count: usize,
+        entry_count: usize,
+        segment: &Segment,
+    ) -> bool {
+        let mut levels = self.levels.iter().filter(|level| level.changes.len() >= min_id_count);
+        levels.any(|level| !level.has_cached_positions(entry_count, segment))
+    }
+
     /// Returns the pages that [`Self::find_masked_positions`] needs and that `data` lacks.
     pub(crate) fn list_mask_pages(&self, entry_count: usize, data: &SegmentData) -> Vec<Extent> {
         if data.segment.paged_ids.is_none() {

@@ -71,6 +71,14 @@ impl LogMask {
         Ok(())
     }
 
+    /// Returns whether [`Self::list_id_pages`] and [`Self::find_masked_positions`] look up each row of `data` in a large table.
+    pub fn is_costly(&self, data: &SegmentData) -> bool {
+        data.segment.get_resident_ids().is_none()
+            && self.log.get().is_some_and(|log| {
+                log.lacks_large_bitmap(MIN_LARGE_LEVEL_ID_COUNT, self.extents.len(), &data.segment)
+            })
+    }
+
     /// Returns the pages that [`Self::find_masked_positions`] needs and that `data` lacks.
     pub fn list_id_pages(&self, data: &SegmentData) -> Vec<Extent> {
         self.log.get().map(|log| log.list_mask_pages(self.extents.len(), data)).unwrap_or_default()

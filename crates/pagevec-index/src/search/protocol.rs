@@ -53,6 +53,12 @@ impl PageLister for ScanQuery {
     fn get_filter(&self) -> Option<&Filter> {
         self.get_filter()
     }
+
+    fn has_costly_page_list(&self, stage: PageStage, data: &SegmentData) -> bool {
+        stage == PageStage::Mask
+            && self.is_mask_complete
+            && self.log_mask.as_ref().is_some_and(|mask| mask.is_costly(data))
+    }
 }
 
 impl ScanQuery {

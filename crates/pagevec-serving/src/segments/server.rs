@@ -240,6 +240,7 @@ impl SegmentServer {
                 // The size of a segment does not bound the time of a phrase, and only compute threads can be cancelled.
                 let is_inline = is_short
                     && !operation.get_filter().is_some_and(Filter::is_costly)
+                    && !inputs.iter().any(|(_, data)| operation.has_costly_page_list(PageStage::Mask, data))
                     && (!is_measured || self.scheduler.has_inline_time());
                 if is_inline
                     && reply.outputs.is_empty()

@@ -162,7 +162,10 @@ impl PageLister for MaskedSelect {
     }
 
     fn has_costly_page_list(&self, stage: PageStage, data: &SegmentData) -> bool {
-        self.is_long() && self.query.has_costly_page_list(stage, data)
+        match &self.log_mask {
+            Some(mask) if stage == PageStage::Mask => mask.is_costly(data),
+            _ => self.is_long() && self.query.has_costly_page_list(stage, data),
+        }
     }
 }
 

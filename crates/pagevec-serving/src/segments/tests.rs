@@ -1,6 +1,7 @@
 //! Real runs on simulated nodes. The clock is paused and a store read takes [`READ_LATENCY`], so a
 //! search that takes less has waited for no segment.
 
+mod log_masks;
 mod overload;
 
 use std::collections::BTreeMap;
@@ -43,9 +44,14 @@ fn generate_vector(seed: u64) -> Vec<f32> {
 }
 
 fn build_run(id: u128, row_count: u64) -> StoredRun {
+    build_run_with_ids(id, (0..row_count).map(RowId::Integer))
+}
+
+fn build_run_with_ids(id: u128, row_ids: impl Iterator<Item = RowId>) -> StoredRun {
     let mut rows = RowBatch::new(DIMENSION);
-    (0..row_count)
-        .for_each(|row| rows.push(RowId::Integer(row), &generate_vector(row), Attributes::default()));
+    row_ids
+        .zip(0..)
+        .for_each(|(row_id, row)| rows.push(row_id, &generate_vector(row), Attributes::default()));
     let layout = LayoutOptions { segment_row_count: 200, group_row_count: 100, ..LayoutOptions::default() };
     let parts = Mutex::new(BTreeMap::new());
     let emit = |part, bytes: Vec<u8>| drop(parts.lock().insert(part, Bytes::from(bytes)));
