@@ -1,6 +1,6 @@
 //! Passes log lines to stderr through one thread, so that a reader that stops reading blocks no I/O thread.
 
-use std::io::Write;
+use std::io::{self, ErrorKind, Write};
 use std::time::{Duration, Instant};
 
 use pagevec_node::AUDIT_LOG_TARGET;
@@ -15,6 +15,8 @@ const INLINE_TIMEOUT: Duration = Duration::from_millis(50);
 const BLOCKING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Further lines are dropped, except for audit lines, whose requests are refused instead.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// The wait before the next write to a full disk, or to a full stream that does not block.
+const FULL_STREAM_DELAY: Duration = Duration::from_millis(10);
 
 struct Queue {
     bytes: Vec<u8>,
@@ -43,7 +45,7 @@ pub struct LogOutput {
 }
 
 impl LogOutput {
-    pub fn start_writer() -> std::io::Result<Self> {
+    pub fn start_writer() -> io::Result<Self> {
         std::thread::Builder::new().name("pagevec-log".into()).spawn(write_batches)?;
         Ok(Self { may_drop_lines: true })
     }
@@ -62,7 +64,7 @@ impl MakeWriter<'_> for LogOutput {
 }
 
 impl Write for LogOutput {
-    fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         let mut queue = QUEUE.lock();
         if self.may_drop_lines && queue.bytes.len() > MAX_QUEUED_BYTES {
             queue.dropped_line_count += 1;
@@ -75,7 +77,7 @@ impl Write for LogOutput {
         Ok(line.len())
     }
 
-    fn flush(&mut self) -> std::io::Result<()> {
+    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }
@@ -94,14 +96,40 @@ fn wait_for_batches(mut queue: MutexGuard<'_, Queue>, timeout: Duration) -> bool
     true
 }
 
+/// Writes and removes a prefix of `bytes`, which is all of them unless it fails.
+pub fn drain_bytes(output: &mut impl Write, bytes: &mut &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        match output.write(bytes) {
+            Ok(0) => return Err(ErrorKind::WriteZero.into()),
+            Ok(byte_count) => *bytes = &bytes[byte_count..],
+            Err(error) if error.kind() == ErrorKind::WouldBlock => std::thread::sleep(FULL_STREAM_DELAY),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// Blocks while stderr is full. Any other error means that it is closed, which discards the lines.
+fn write_to_stderr(mut bytes: &[u8]) {
+    let is_full = |error: io::Error| {
+        matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge)
+    };
+    loop {
+        let result = drain_bytes(&mut io::stderr().lock(), &mut bytes);
+        if !result.is_err_and(is_full) {
+            return;
+        }
+        std::thread::sleep(FULL_STREAM_DELAY);
+    }
+}
+
 fn write_batches() {
     loop {
         let mut queue = QUEUE.lock();
         LINE_QUEUED.wait_while(&mut queue, |queue| queue.queued_time.is_none());
         queue.writing_time = queue.queued_time.take();
         let bytes = std::mem::take(&mut queue.bytes);
-        // A closed stderr is not an error.
-        MutexGuard::unlocked(&mut queue, || drop(std::io::stderr().write_all(&bytes)));
+        MutexGuard::unlocked(&mut queue, || write_to_stderr(&bytes));
         queue.writing_time = None;
         queue.written_batch_count += 1;
         let dropped_line_count = std::mem::take(&mut queue.dropped_line_count);

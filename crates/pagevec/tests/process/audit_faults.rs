@@ -233,3 +233,31 @@ async fn a_blocked_stderr_refuses_only_the_requests_that_need_a_record() {
         assert_eq!(api.count_rows("docs").await.expect_success()["aggregations"]["count"], 2);
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_full_disk_under_stderr_refuses_changes_and_loses_no_audit_line() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    let (store, log_file) = (start_store(), tempfile::NamedTempFile::new().unwrap());
+    let serve_command =
+        create_serve_command(&store, &["--role", "query", "--log", "warn,pagevec::audit=info"]);
+    let node =
+        Node::spawn(wrap_command(&serve_command, "trap '' XFSZ").stderr(log_file.reopen().unwrap())).await;
+    let read_log = || std::fs::read_to_string(log_file.path()).unwrap();
+    node.api.upsert_row("docs", 1).await.expect_success();
+    wait_until("the write is recorded", async || read_log().contains("rows_upserted")).await;
+
+    let process_id = Pid::from_raw(node.child.id().unwrap() as i32);
+    let limit_file_size =
+        |current| prlimit(process_id, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    limit_file_size(Some(read_log().len() as u64));
+    let response = node.api.post_body("docs", json!({"deletes": [1]})).await;
+    response.expect_error(503, "audit_unavailable", "audit log");
+    let count_attempt_lines = || read_log().matches("started").count();
+    assert_eq!(count_attempt_lines(), 1);
+    limit_file_size(None);
+    wait_until("the refused delete is recorded", async || count_attempt_lines() == 2).await;
+    node.api.upsert_row("docs", 2).await.expect_success();
+    assert_eq!(node.api.count_rows("docs").await.expect_success()["aggregations"]["count"], 2);
+}

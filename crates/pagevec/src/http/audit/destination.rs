@@ -4,10 +4,8 @@ use std::fs::{File, OpenOptions};
 use std::io::{self, Seek, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-/// The wait before the next write to a full stream that does not block.
-const FULL_STREAM_DELAY: Duration = Duration::from_millis(10);
+use crate::log_output::drain_bytes;
 
 pub(super) struct Destination {
     /// `None` for stderr.
@@ -15,19 +13,6 @@ pub(super) struct Destination {
     file: Option<File>,
     /// Whether the output ends within a line.
     has_partial_line: bool,
-}
-
-/// Writes and removes a prefix of `bytes`, which is all of them unless it fails.
-fn drain_bytes(output: &mut impl Write, bytes: &mut &[u8]) -> io::Result<()> {
-    while !bytes.is_empty() {
-        match output.write(bytes) {
-            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-            Ok(byte_count) => *bytes = &bytes[byte_count..],
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => std::thread::sleep(FULL_STREAM_DELAY),
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(())
 }
 
 /// Returns whether the `length` bytes of the file end within a line. An unreadable file may do so.
