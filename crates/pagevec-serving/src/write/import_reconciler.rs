@@ -88,6 +88,7 @@ impl ImportReconciler {
             let is_hidden = exclude_deleted(Filter::id_in(matched_ids), &write.deletes);
             let match_count = select_imported_rows(&is_hidden, SelectMode::Count).await?.count;
             let create_backlog_error = || {
+                self.store.get_environment().count_event_if(true, "import hidden by the log");
                 let message =
                     format!("the unindexed matches of delete filters hide {match_count} imported rows");
                 Error::new(ErrorCode::WriteBacklog, message)

@@ -337,6 +337,39 @@ fn delete_filters_of_any_size_during_the_publication_do_not_repeat_it() {
     });
 }
 
+#[test]
+fn undecided_publication_that_needs_a_flush_does_not_block_it() {
+    let mut topology = create_topology();
+    topology.limits.max_filter_delete_count = 3;
+    run_scenario(topology, async |simulation| {
+        let committer = crate::find_committer(&simulation).await;
+        write_rows(&simulation, 0..9, 3).await;
+        let expected = generate_rows(&simulation, 0..20, 1);
+        let job_id = upload_import(&simulation, &[&expected]).await;
+        let publication = stop_import_publication(&simulation, job_id).await;
+        fail_flushes(&simulation);
+        // The log then hides six imported rows that no filter matches.
+        delete_group(&simulation, 1).await;
+        delete_group(&simulation, 2).await;
+        // The committer reads the head before it sends its refusal.
+        let observer = simulation.clone();
+        let head_read = simulation.intercept(move |node, _, key| {
+            node == committer
+                && key.starts_with("heads/")
+                && observer.get_event_count("import hidden by the log") > 0
+        });
+        drop(publication);
+        let _head_read = head_read.await;
+        simulation.kill_node(committer);
+        let is_undecided = || simulation.get_event_count("undecided publication") > 0;
+        simulation.wait_until("the outcome is unknown", is_undecided).await;
+        simulation.restart_node(committer);
+        simulation.set_store_faults(StoreFaults::default());
+        simulation.wait_until_ready().await;
+        assert_final_rows(&simulation, &expected).await;
+    });
+}
+
 /// The publication adds a third log entry unless its deletes exceed `max_filter_delete_count`.
 fn check_delete_filter_during_publication(max_filter_delete_count: usize, expected_entry_count: usize) {
     let mut topology = create_topology();
