@@ -89,4 +89,6 @@ The lowest recall of all twelve cases of the study was 0.973 on the new seeds, a
 - If no searched group is as far as the unsearched ones, nothing tells an independent filter from one that matches all other topics. In 24 intrinsic dimensions, a filter of 5% inside a large
   topic got a third stage for 22 of 40 queries, with 17 tasks instead of 5.
 - Deleted rows are scanned like live ones, so a search behind a deleted topic scans much of it until its compaction.
+- Recall is 0.943 for "Other topics" with `--row-count 600000 --topic-row-count 180000 --run-count 2000 --intrinsic-dimension 16 --spread 0.8 --seed 2`, and was 0.935 before [samples](bugs/selective-filter-visits-too-many-segments.md).
+  The selectivity beside a match is 0.04 to 0.7 there, where the missed groups have 1. Tripling it gave 0.975 for 1.5 times the tasks, but is a fitted constant. A tenth of the task cost changed nothing.
 - No index above 3 million rows was measured. The check takes a few passes over the groups that the router has measured.

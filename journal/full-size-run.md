@@ -37,7 +37,7 @@ The pilot cost 6 core-hours, and the run 959. The cold start, which needs five m
 
 | Miss | Evidence | Status |
 |---|---|---|
-| A filter on 0.16% of the rows takes 491 ms of CPU time instead of 145 | 1,319 segment tasks instead of 196, with a recall of 1.0. These are work counts, so steal time does not explain them | [Open](bugs/selective-filter-visits-too-many-segments.md) |
+| A filter on 0.16% of the rows takes 491 ms of CPU time instead of 145 | 1,319 segment tasks instead of 196, with a recall of 1.0. These are work counts, so steal time does not explain them | [Partly fixed](bugs/selective-filter-visits-too-many-segments.md) |
 | The p99 of plain searches is 0.4 to 1.4 s | The hosts were 24% busy and lost 20% to steal. Subqueries took 56 ms instead of 22, for the same work. In each load, two coordinators had 28 to 90% of the slowest 1% | [Open](bugs/stolen-time-sets-the-tail.md) |
 | A publication waits for the slowest node | See above | [Open](bugs/publication-waits-for-the-slowest-node.md) |
 | A deletion's steps take 21 to 23 of their 25 s | One of seven got `outcome_unknown`, and succeeded with its key. Other writes had a p99 of 7.6 s | [Open](bugs/large-deletion-is-near-its-timeout.md) |

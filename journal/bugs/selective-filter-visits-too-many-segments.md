@@ -5,28 +5,41 @@
 **Symptom.** A filter on one matter (0.16%) took 1,319 tasks, 128 calls, 9.5 million codes and 491 ms of CPU time, at recall 1.000.
 64% of 2,000 queries/s were refused, and the counts include their work. With uniform topics, `9c19f59f` took 196 tasks, 2.4 million codes and 145 ms, at 0.974.
 
-**Cause.** A hypothesis: the [further stages](../excluded-neighborhoods.md) of `3d0ef354`. Read in `crates/pagevec-index/src/search`:
+**Cause.** The [further stages](../excluded-neighborhoods.md) gave every unsearched group the selectivity *beside a match*, whatever later stages found. If a matter is concentrated in a few topics,
+that is 2 to 10 times the selectivity of the unsearched groups. So stages followed that each tripled the tasks, and mostly found no neighbor.
+On 4,000 runs, such a filter took 742 tasks at recall 0.993, and 252 at 0.963 without further stages.
 
-1. `remainder.rs:161` gives every unsearched group at least the selectivity *beside a match* (`row_selection.rs:89`), whatever later stages find.
-2. `remainder.rs:170` allows a stage if that is twice the selectivity near the query, and the gains exceed 2% of the neighbors.
-3. `router.rs:225-233` then takes every task with a positive gain, up to `2n + 32` after `n` segments. It neither stops at those 2% nor charges `call_cost`, as followers do.
-4. The cost of a task falls with the index size (`parameters.rs:174`): 63 times at four billion rows, to 0.0014% of the neighbors at the default effort.
+**Fix.** It is partial. If only that assumption calls for a stage, the router first searches one segment per 1% of the expected neighbors, drawn in proportion to the gains. The stage follows, unchanged,
+only if the selectivity of this sample calls for it too. A sampled segment has the weight of the gain that it represents in other segments, since it is no longer part of the remainder itself.
+There is no sample if it would be as large as the stage.
 
-Calculated: the matter has 1.7% of the rows in a sixteenth of the topics, and 0.054% elsewhere. Beside a match that gives 1.2%, if the scanned topics are representative:
-7 times the mean, and 22 times the value in most topics. So gains are overestimated sevenfold, and the ratio in 2 usually holds.
+The indexes have the Gaussian topics of `exclusion_study`. A *matter* matches the given share of a sixteenth of the topics, and 32 times less of the others.
+In its rows, `min_group_density` is 30 times the default, since otherwise small segments are so cheap that the followers include a large part of them. Each cell has the value before and after, over 100 to 200 queries.
 
-Guessed: the followers are still about 196, and stages reach their limit. One stage gives 620 tasks and two give 1,892, so 1,319 is about 1.5 stages.
-128 calls on 91 nodes fit that. Codes per task fell from 12,200 to 7,200, so the tasks explain the codes. Stage counts and the effect of Zipf topics are unmeasured.
+| Index | Case | Recall | Tasks | Stages |
+|---|---|---|---|---|
+| 800,000 rows, 4,000 runs, 32 intrinsic dimensions (used for the design) | Matter, 100% | 0.965, 0.963 | 572, 515 | 3.2, 3.3 |
+| | Matter, 30% | 0.983, 0.971 | 815, 465 | 4.0, 4.0 |
+| | Matter, 8% | 0.989, 0.977 | 834, 551 | 4.0, 4.0 |
+| 500,000, 2,500 runs, 20 dimensions | No filter | 0.980, 0.980 | 94, 94 | 2.0, 2.0 |
+| | Independent, 5% | 0.994, 0.994 | 181, 181 | 2.4, 2.4 |
+| | Matter, 30% | 0.993, 0.991 | 289, 256 | 3.5, 3.7 |
+| | Matter, 8% | 0.984, 0.984 | 301, 261 | 3.6, 3.8 |
+| 600,000, topic of 180,000, 2,000 runs, 16 dimensions (used for the design) | Other topics | 0.935, 0.943 | 1,272, 1,290 | 4.1, 4.4 |
+| | Other topics or 0.2% | 0.941, 0.938 | 993, 969 | 3.8, 4.2 |
+| | A fifth of the topics | 0.968, 0.972 | 1,019, 994 | 4.3, 4.8 |
+| 500,000, topic of 350,000, 2,000 runs, 24 dimensions | Other topics | 0.998, 0.998 | 265, 265 | 4.0, 4.1 |
+| | Deleted topic | 0.998, 0.998 | 3,100, 3,100 | 5.7, 5.7 |
 
-**Experiment.** Not run. After `scale_study build DIRECTORY --row-count 8000000 --run-row-count 4000`, give `measure` the line `filter=Matter selectivity=0.0016 query_count=200`,
-then add `max_miss_share=1e9`, which disables further stages but also reduces reads. Compare Segments, Stages, Codes and Coverage, not Recall.
-Expect at least one stage fewer and under half of the segments. `filter=DateRange` should barely change.
+**What failed.** The recall is that of "Other topics" in the third index, over 50 queries at 20 times `min_group_density`. It was 0.950 before and after the fix.
 
-**Proposed fix.** Untested.
+- Scaling the gains by found over predicted neighbors: 0.932. A stage within the excluded topic finds nothing either, which says nothing about the other topics.
+- Scaling them so that the searched groups predict the neighbors found: 0.884.
+- Planning later stages with the selectivity of an unweighted sample: 0.928.
+- Taking tasks only until 1% of the gain remains: 0.946, for 6% fewer tasks. The three attempts above included it.
 
-- Take tasks by descending gain only until the remaining gain is below the threshold of `needs_stage`, and choose them with `choose_by_shard`.
-- After each further stage, scale the gains by found over predicted new neighbors, with one added to each. Behind an excluded topic, stages find neighbors and so continue.
+**Cost.** Up to 0.5 more stages on average, and up to 0.012 of recall for a matter.
 
-Keep the local selectivity for the first further stage: without it, recall on 2,000 runs was 0.899 instead of 0.954. That margin is small, so the cutoff may need to be lower.
+**Open.** A stage that the sample confirms still triples the tasks. Only a run on many machines can show the count at four billion rows: no small index has both its hundred segments per topic and its selectivity.
 
-**Test.** None yet. `recall_holds_behind_a_large_excluded_or_deleted_topic` and `exclusion_study` on 2,000 runs must keep 0.95.
+**Test.** `clustered_matches_in_few_topics_do_not_multiply_the_tasks`: 221 tasks instead of 431.

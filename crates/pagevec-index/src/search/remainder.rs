@@ -27,6 +27,8 @@ const MIN_EXCLUSION_RATIO: f32 = 2.0;
 const MAX_SEARCHED_FRACTION: f32 = 0.1;
 /// A further stage must promise this fraction of the neighbors that the read plan may miss.
 const MIN_GAIN_FRACTION: f32 = 0.5;
+/// A sample has this many tasks per gain that a stage must promise, so clusters of matches with that gain get as many.
+const SAMPLES_PER_MIN_GAIN: f32 = 2.0;
 
 /// How widely the tasks of one step have searched a segment. See [`TraversalStep`].
 #[derive(Clone, Copy, Default)]
@@ -38,7 +40,14 @@ struct SegmentCoverage {
 
 /// What the tasks of one step have searched.
 #[derive(Default)]
-pub(super) struct StepCoverage(FxHashMap<SegmentKey, SegmentCoverage>);
+pub(super) struct StepCoverage {
+    segments: FxHashMap<SegmentKey, SegmentCoverage>,
+    /// The [`FurtherStage::sample`] of the last stage.
+    pub sample: Option<Sample>,
+}
+
+/// Segments that were drawn in proportion to their gains. Each has the weight of the gain that it represents in other segments.
+pub(super) type Sample = Vec<(SegmentKey, f32)>;
 
 /// What the tasks up to one step have found.
 #[derive(Clone, Copy)]
@@ -62,6 +71,13 @@ pub(super) struct FurtherTask {
     pub net_gain: f32,
 }
 
+/// The tasks of one step in a further stage.
+pub(super) struct FurtherStage {
+    pub tasks: Vec<FurtherTask>,
+    /// It is set if `tasks` only measure the selectivity of the remainder.
+    pub sample: Option<Sample>,
+}
+
 /// The rows within the bound of one step, in the groups of a descent.
 pub(super) struct Remainder<'a> {
     segments: &'a [ExpandedSegment],
@@ -73,8 +89,6 @@ pub(super) struct Remainder<'a> {
     /// The rows of each group are in one of these, and the other has 0.
     searched_row_counts: Vec<f32>,
     unsearched_row_counts: Vec<f32>,
-    /// The fraction of the rows of an unsearched group that are assumed to match the filter.
-    selectivity: f32,
 }
 
 impl StepCoverage {
@@ -84,14 +98,15 @@ impl StepCoverage {
             true => (u32::MAX, f32::MAX),
             false => (step.group_count, step.score_offset),
         };
-        let coverage = self.0.entry(key).or_insert(SegmentCoverage { group_count, score_offset, matches });
+        let coverage =
+            self.segments.entry(key).or_insert(SegmentCoverage { group_count, score_offset, matches });
         coverage.group_count = coverage.group_count.max(group_count);
         coverage.score_offset = coverage.score_offset.max(score_offset);
         coverage.matches = matches;
     }
 
     pub fn count_segments(&self) -> usize {
-        self.0.len()
+        self.segments.len()
     }
 
     /// Returns the `row_counts` of those groups of `segments` that a task has expanded, and 0 for the others. A task expands
@@ -104,7 +119,7 @@ impl StepCoverage {
     ) -> Vec<f32> {
         let (mut searched_row_counts, mut sort_keys) = (vec![0.0; distances.len()], Vec::new());
         for segment in segments {
-            let Some(coverage) = self.0.get(&segment.key) else { continue };
+            let Some(coverage) = self.segments.get(&segment.key) else { continue };
             let keys = distances[segment.groups.clone()].iter().map(|&distance| get_sort_key(distance));
             let count = (coverage.group_count as usize).div_ceil(segment.group_stride);
             let mut last_key = i32::MAX;
@@ -146,36 +161,58 @@ impl<'a> Remainder<'a> {
         let searched_row_counts = coverage.count_searched_rows(segments, distances, row_counts);
         let unsearched_row_counts =
             row_counts.iter().zip(&searched_row_counts).map(|(total, searched)| total - searched).collect();
-        let remainder = Self {
-            segments,
-            distances,
-            coverage,
-            result,
-            densities,
-            searched_row_counts,
-            unsearched_row_counts,
-            selectivity: 1.0,
-        };
-        // If the matches are clustered, any unsearched group can be one of their clusters.
-        Self {
-            selectivity: remainder.estimate_comparable_selectivity().max(result.local_selectivity),
-            ..remainder
-        }
+        Self { segments, distances, coverage, result, densities, searched_row_counts, unsearched_row_counts }
     }
 
-    /// Returns whether the rows near the query are excluded, and further tasks would add enough neighbors for a stage.
+    /// Returns whether a further stage must follow. A sample in the last stage decides that, if there was one.
     pub fn needs_stage(&self, parameters: &SearchParameters) -> bool {
-        let near_selectivity = self.compute_searched_selectivity(|density| density, f32::MIN_POSITIVE);
-        let sum_gains = || self.list_further_tasks(parameters).iter().map(|task| task.net_gain).sum::<f32>();
-        (self.result.is_truncated || self.selectivity >= MIN_EXCLUSION_RATIO * near_selectivity)
-            && sum_gains() > MIN_GAIN_FRACTION * parameters.max_miss_share
+        let selectivity = self.estimate_comparable_selectivity().max(self.estimate_cluster_selectivity());
+        self.justifies_stage(selectivity, parameters)
     }
 
-    /// Returns the tasks that are worth their cost.
-    pub fn list_further_tasks(&self, parameters: &SearchParameters) -> Vec<FurtherTask> {
+    /// Returns the best `max_count` tasks. If only unseen clusters of matches justify them, it first returns a sample.
+    pub fn plan_stage(&self, max_count: usize, parameters: &SearchParameters) -> FurtherStage {
+        let comparable_selectivity = self.estimate_comparable_selectivity();
+        // If the matches are clustered, any unsearched group can be one of their clusters.
+        let selectivity = comparable_selectivity.max(self.result.local_selectivity);
+        let mut tasks = self.list_further_tasks(selectivity, parameters);
+        tasks.sort_by_key(|task| get_sort_key(-task.net_gain));
+        let interval = compute_min_gain(parameters) / SAMPLES_PER_MIN_GAIN;
+        if self.coverage.sample.is_none()
+            && sum_gains(&tasks) < interval * max_count as f32
+            && !self.justifies_stage(comparable_selectivity, parameters)
+        {
+            return draw_sample(tasks, interval);
+        }
+        tasks.truncate(max_count);
+        FurtherStage { tasks, sample: None }
+    }
+
+    /// Returns whether the rows near the query are excluded, and further tasks would add enough neighbors for a stage, if the
+    /// unsearched groups have `selectivity`.
+    fn justifies_stage(&self, selectivity: f32, parameters: &SearchParameters) -> bool {
+        let near_selectivity = self.compute_searched_selectivity(|density| density, f32::MIN_POSITIVE);
+        (self.result.is_truncated || selectivity >= MIN_EXCLUSION_RATIO * near_selectivity)
+            && sum_gains(&self.list_further_tasks(selectivity, parameters)) > compute_min_gain(parameters)
+    }
+
+    /// Returns the tasks that are worth their cost if the unsearched groups have `selectivity`.
+    fn list_further_tasks(&self, selectivity: f32, parameters: &SearchParameters) -> Vec<FurtherTask> {
         let spread = (self.result.width as f32 / get_step_width(0) as f32).sqrt();
         let min_density = parameters.min_group_density / spread;
-        self.segments.iter().filter_map(|segment| self.plan_task(segment, min_density, parameters)).collect()
+        let plan_task = |segment| self.plan_task(segment, selectivity, min_density, parameters);
+        self.segments.iter().filter_map(plan_task).collect()
+    }
+
+    /// Returns the selectivity that clusters of matches can give the unsearched groups: the mean of the sample, in which the
+    /// selectivity beside a match has the weight 1.
+    fn estimate_cluster_selectivity(&self) -> f32 {
+        let (mut total_weight, mut matching_weight) = (1.0, self.result.local_selectivity);
+        for (key, weight) in self.coverage.sample.iter().flatten() {
+            total_weight += weight;
+            matching_weight += weight * self.coverage.segments[key].matches.selectivity;
+        }
+        matching_weight / total_weight
     }
 
     /// Returns the selectivity of the searched groups that are about as far as the unsearched ones. Nearer groups say
@@ -194,7 +231,7 @@ impl<'a> Remainder<'a> {
     fn compute_searched_selectivity(&self, get_weight: impl Fn(f32) -> f32, prior_weight: f32) -> f32 {
         let (mut total_weight, mut matching_weight) = (prior_weight, prior_weight);
         for segment in self.segments {
-            let Some(coverage) = self.coverage.0.get(&segment.key) else { continue };
+            let Some(coverage) = self.coverage.segments.get(&segment.key) else { continue };
             let (densities, row_counts) =
                 (&self.densities[segment.groups.clone()], &self.searched_row_counts[segment.groups.clone()]);
             let weight: f32 =
@@ -209,13 +246,14 @@ impl<'a> Remainder<'a> {
     fn plan_task(
         &self,
         segment: &ExpandedSegment,
+        unsearched_selectivity: f32,
         min_density: f32,
         parameters: &SearchParameters,
     ) -> Option<FurtherTask> {
-        let coverage = self.coverage.0.get(&segment.key).copied().unwrap_or_default();
-        let selectivity = self.selectivity.max(coverage.matches.selectivity);
+        let coverage = self.coverage.segments.get(&segment.key).copied().unwrap_or_default();
+        let selectivity = unsearched_selectivity.max(coverage.matches.selectivity);
         let searched_selectivity = selectivity.min(coverage.matches.max_selectivity);
-        let min_group_density = min_density / compute_filter_spread(self.selectivity);
+        let min_group_density = min_density / compute_filter_spread(unsearched_selectivity);
         let densities = &self.densities[segment.groups.clone()];
         let sum_dense_groups = |row_counts: &[f32], selectivity: f32| -> (f32, f32) {
             let row_counts = &row_counts[segment.groups.clone()];
@@ -260,4 +298,24 @@ impl<'a> Remainder<'a> {
             FurtherTask { key: segment.key, step, net_gain }
         })
     }
+}
+
+/// Returns the fraction of the neighbors that a further stage must promise.
+fn compute_min_gain(parameters: &SearchParameters) -> f32 {
+    MIN_GAIN_FRACTION * parameters.max_miss_share
+}
+
+fn sum_gains(tasks: &[FurtherTask]) -> f32 {
+    tasks.iter().map(|task| task.net_gain).sum()
+}
+
+/// Systematic sampling: keeps one of `tasks` per `interval` of their cumulative gain.
+fn draw_sample(mut tasks: Vec<FurtherTask>, interval: f32) -> FurtherStage {
+    let mut position = 0.5;
+    tasks.retain(|task| {
+        position = f32::fract(position) + task.net_gain / interval;
+        position >= 1.0
+    });
+    let sample = tasks.iter().map(|task| (task.key, (1.0 - task.net_gain / interval).max(0.0))).collect();
+    FurtherStage { tasks, sample: Some(sample) }
 }

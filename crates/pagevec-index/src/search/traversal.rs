@@ -204,7 +204,7 @@ impl Traversal {
                 open_steps.retain(|&step, segment_count| {
                     let previous_count = visits.len();
                     visits.extend(router.choose_further_visits(
-                        &coverages[step],
+                        &mut coverages[step],
                         results[step],
                         &query.parameters,
                     ));

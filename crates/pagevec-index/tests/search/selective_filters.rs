@@ -1,6 +1,6 @@
 //! The recall and the work of searches whose filter matches few rows.
 
-use pagevec_index::EffortBoost;
+use pagevec_index::{EffortBoost, RowId, SearchParameters};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -25,7 +25,7 @@ fn recall_holds_for_a_filter_on_the_largest_norms() {
         let mut model =
             Model { layout: Default::default(), ..Model::new(Metric::EuclideanSquared, dimension) };
         model.add_run(0, rows);
-        let filter = Some(Filter::compare("id", Operator::Lt, pagevec_index::RowId::from(3_000)));
+        let filter = Some(Filter::compare("id", Operator::Lt, RowId::from(3_000)));
         let (recall, _) = model.measure_queries(queries, &SearchRequest { filter, ..Default::default() });
         assert!(recall >= 0.95, "recall {recall} with norm_deviation {norm_deviation}");
     }
@@ -76,7 +76,7 @@ fn recall_holds_for_a_wider_filter_on_large_norms() {
     (model.layout.segment_row_count, model.layout.copy_count) = (16_384, 0);
     model.add_run(0, rows);
     for match_count in [4_800, 6_000, 9_000, 12_000] {
-        let filter = Some(Filter::compare("id", Operator::Lt, pagevec_index::RowId::from(match_count)));
+        let filter = Some(Filter::compare("id", Operator::Lt, RowId::from(match_count)));
         let (recall, _) = model.measure_queries(queries, &SearchRequest { filter, ..Default::default() });
         assert!(recall >= 0.95, "recall {recall} with match_count {match_count}");
     }
@@ -99,4 +99,39 @@ fn a_representative_filter_gets_no_effort_of_a_later_page() {
             count_codes(Search::with_representative_filter(view.clone(), request, filter, 0, boost));
     }
     assert!(representative_code_count < page_code_count, "{representative_code_count} of {page_code_count}");
+}
+
+/// Like a matter, the filter matches a sixteenth of the topics, and 3% of the rows of the others. The selectivity beside a
+/// match is then far above that of most unsearched segments. Assuming it for all of them takes 431 tasks per query.
+#[test]
+fn clustered_matches_in_few_topics_do_not_multiply_the_tasks() {
+    const ROW_COUNT: u64 = 60_000;
+    const TOPIC_COUNT: u64 = 48;
+    const QUERY_COUNT: u64 = 40;
+    const DIMENSION: usize = 12;
+    let draw_vector = |seed: u64| draw_gaussians(&mut StdRng::seed_from_u64(seed), DIMENSION);
+    let draw_row = |id: u64| {
+        let topic = id * TOPIC_COUNT / ROW_COUNT % TOPIC_COUNT;
+        mix_vectors(&[(1.0, &draw_vector(1 << 40 | topic)), (0.8, &draw_vector(2 << 40 | id))])
+    };
+    let mut model = Model::new(Metric::Cosine, DIMENSION);
+    (model.layout.segment_row_count, model.layout.group_row_count, model.layout.copy_count) = (64, 64, 0);
+    model.add_run(0, &Vec::from_iter((0..ROW_COUNT).flat_map(draw_row)));
+    let main_topics = Filter::compare("id", Operator::Lt, RowId::from(ROW_COUNT / 16));
+    let filter = Some(Filter::Or(vec![Filter::compare("residue", Operator::Lt, 30), main_topics]));
+    let (mut task_count, mut recall) = (0, 0.0);
+    for query in (0..QUERY_COUNT).map(|index| draw_row(ROW_COUNT + index * ROW_COUNT / QUERY_COUNT)) {
+        let request = SearchRequest { filter: filter.clone(), ..create_request(&query, 10) };
+        let expected = model.search_exactly(&request);
+        let mut parameters = SearchParameters::new(&request, DEFAULT_EFFORT);
+        // Otherwise segments of 64 rows are so cheap that the followers include most of them.
+        parameters.min_group_density *= 100.0;
+        let mut search = Search::with_parameters(model.index.get_view().clone(), request, parameters);
+        let output = block_on(search.run(&Default::default(), &model.index)).unwrap();
+        let distances = output.hits.iter().map(|hit| hit.distance.into());
+        recall += pagevec_dataset::compute_recall(&expected, distances) / QUERY_COUNT as f64;
+        task_count += u64::from(output.segment_task_count);
+    }
+    let task_count = task_count / QUERY_COUNT;
+    assert!(task_count <= 300 && recall >= 0.95, "{task_count} tasks per query, recall {recall}");
 }
