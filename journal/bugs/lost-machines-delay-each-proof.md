@@ -13,4 +13,4 @@ and every pass began anew. A purge can wait for [three passes](repeated-purges-d
 
 **Cost.** Within those 30 s, one connection timeout suffices to take a machine that has returned for a lost one, if it is no member either. The first proof still waits 8 s, and later ones 2 s.
 
-**Tests.** `lost_machines_are_probed_concurrently_and_three_times_only_for_the_first_proof`, `a_machine_that_was_just_unreachable_gets_one_further_probe`.
+**Tests.** `lost_machines_are_probed_concurrently_and_three_times_only_for_the_first_proof`, `a_machine_that_was_just_unreachable_gets_one_further_probe`, `an_unreachable_member_always_gets_three_probes`.

@@ -14,5 +14,10 @@
 | Bulk deletes ran one after another. With the simulation's two keys per request, a collection took up to 23 s | Eight run at once | `bulk_deletes_of_a_collection_are_concurrent` |
 
 An ended rewrite now waits longer for its collection. So it is discarded as soon as any version may hold its rows again, instead of being checked once, when its jobs have ended.
+The first version then repeated the rewrite for all that it had covered. Overlapping flushes record their deletes with earlier versions, so in one seed that happened 12 times in a row.
+Now the covered version is lowered instead, down to the one for which the rewrite began (`a_rewrite_is_repeated_only_for_the_version_for_which_it_began`).
+
+**Result.** With the check in each of 1,000 seeds, and before that correction, the proof took 11 s at the median, and 46, 40 and 35 s in the slowest. The limit on compactions had no clear effect on the median.
+Those seeds need 0.5 to 1 s per publication, and a rewrite of up to 24 s.
 
 **Cost.** Under continuous purges, a small namespace is rewritten continuously instead of once per collection. A large purge can start its next compactions one publication later.

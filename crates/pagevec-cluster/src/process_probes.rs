@@ -77,9 +77,12 @@ impl Cluster {
     }
 
     /// Like [`Self::probe_process`], but repeats a probe that finds the machine unreachable, which overload can cause.
-    /// The probes of a recent call count toward [`UNREACHABLE_PROBE_COUNT`], but each call makes at least one.
+    /// Unless the node is a member, those of a recent call count toward [`UNREACHABLE_PROBE_COUNT`], but one is always made.
     pub async fn probe_process_with_retries(self: &Arc<Self>, member: &Member) -> ProbeResult {
         self.unreachable_times.lock().retain(|_, time| time.elapsed() < MAX_PROBE_INTERVAL);
+        if self.view.contains_member(member) {
+            self.unreachable_times.lock().remove(&member.id);
+        }
         let mut probe_count = 0;
         loop {
             let result = self.probe_process(member).await;

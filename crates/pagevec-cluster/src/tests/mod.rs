@@ -402,3 +402,15 @@ async fn a_machine_that_was_just_unreachable_gets_one_further_probe() {
     let _listener = fixture.network.bind("lost:1");
     assert_eq!(count_probes(ProbeResult::Paused).await, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unreachable_member_always_gets_three_probes() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node("node").await;
+    let member = node.get_local_member();
+    fixture.network.lose_address(&member.rpc_address);
+    for expected_count in [3, 6] {
+        assert_eq!(node.probe_process_with_retries(&member).await, ProbeResult::Unreachable);
+        assert_eq!(fixture.network.get_connection_count(), expected_count);
+    }
+}

@@ -24,6 +24,9 @@ pub struct PurgeVerifier {
 }
 
 struct EndedRewrite {
+    /// The version for which it began.
+    rewrite_version: u64,
+    /// The version that it covers, which can include later requests.
     purged_version: u64,
     /// The jobs with lower numbers began on a version that may hold purged rows.
     first_clean_job_number: u32,
@@ -120,18 +123,23 @@ impl PurgeVerifier {
         let erased_version = find_erased_version(head, manifest);
         // An older job has added a run with a stale basis, or its copy of a splitter. Any newer job can now read that.
         while let Some(rewrite) =
-            self.ended_rewrites.pop_back_if(|rewrite| erased_version < rewrite.purged_version)
+            self.ended_rewrites.pop_back_if(|rewrite| erased_version < rewrite.rewrite_version)
         {
-            self.rewrite_version = Some(rewrite.purged_version);
+            self.rewrite_version = Some(rewrite.rewrite_version);
+        }
+        // Overlapping flushes keep recording deletes with earlier versions. A repetition for those would never end.
+        for rewrite in &mut self.ended_rewrites {
+            rewrite.purged_version = rewrite.purged_version.min(erased_version);
         }
         // The publication of a committed import adds runs with the rows that later writes have deleted.
         let clean_version =
             list_committed_imports(head).map(|(_, commit)| commit.version - 1).fold(erased_version, u64::min);
-        if self.rewrite_version.take_if(|version| *version <= clean_version).is_some() {
+        if let Some(rewrite_version) = self.rewrite_version.take_if(|version| *version <= clean_version) {
             // The rewrites can have erased the rows of later requests too.
             let purged_version = clean_version.min(head.purge.requested_version);
             tracing::debug!(purged_version, "no artifact of the current version holds a purged row");
             self.ended_rewrites.push_back(EndedRewrite {
+                rewrite_version,
                 purged_version,
                 first_clean_job_number: next_job_number,
                 clean_head_version: head.version,
@@ -200,6 +208,23 @@ mod tests {
         for (requested_version, expected_version) in [(5, 5), (8, 8), (9, 8)] {
             head.purge.requested_version = requested_version;
             assert_eq!(verifier.select_purged_version(&head), Some(expected_version));
+        }
+    }
+
+    #[test]
+    fn a_rewrite_is_repeated_only_for_the_version_for_which_it_began() {
+        let mut verifier = PurgeVerifier { rewrite_version: Some(5), ..Default::default() };
+        let mut head = Head { version: 20, ..Head::default() };
+        head.purge.requested_version = 15;
+        // The oldest delete, the pending rewrite, and the version that the ended one covers.
+        for (delete_version, expected_state) in
+            [(20, (None, Some(15))), (9, (None, Some(8))), (20, (None, Some(8))), (5, (Some(5), None))]
+        {
+            let id = make_artifact_id(delete_version, 0);
+            head.log = vec![LogEntry { id, version: delete_version, ..LogEntry::default() }];
+            verifier.track_rewrites(&head, &Manifest::default(), 0);
+            let purged_version = verifier.ended_rewrites.back().map(|rewrite| rewrite.purged_version);
+            assert_eq!((verifier.rewrite_version, purged_version), expected_state);
         }
     }
 
