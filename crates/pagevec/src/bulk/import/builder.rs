@@ -67,7 +67,6 @@ struct FileState {
     /// The attributes that its header lists.
     header_names: ColumnNames,
     point_usages: PointUsages,
-    unix_time_columns: UnixTimeColumns,
     has_rows: bool,
 }
 
@@ -80,6 +79,9 @@ pub struct PartBuilder {
     types: TypeOptions,
     files: Vec<FileState>,
     new_attributes: NewAttributes,
+    unix_time_columns: UnixTimeColumns,
+    /// The attributes whose ISO 8601 values have made them a `datetime`, so that no flag was meant for them.
+    inferred_datetime_names: ColumnNames,
     partitions: Partitions,
     numbering: RowNumbering,
     /// The columns of all headers and paths, and of the rows so far.
@@ -130,12 +132,13 @@ impl PartBuilder {
                 .map(|name| options.get_attribute_name(name).into())
                 .collect(),
             point_usages: PointUsages::new(),
-            unix_time_columns: UnixTimeColumns::new(),
             has_rows: false,
         });
         Ok(Self {
             files: file_states.collect(),
             new_attributes: NewAttributes::default(),
+            unix_time_columns: UnixTimeColumns::new(),
+            inferred_datetime_names: ColumnNames::new(),
             numbering: RowNumbering::new(options.first_id, files),
             inherited_attributes: schema.as_ref().map(|schema| schema.attributes.clone()).unwrap_or_default(),
             schema,
@@ -182,8 +185,10 @@ impl PartBuilder {
         }
         self.partitions.add_attributes(path, &mut chunk, &self.options, &types, &self.types.schema.typed)?;
         if !file.is_export {
-            infer_datetime_types(&chunk.rows.attributes, &mut types);
-            check_numeric_datetimes(&chunk, &types, &self.types, &mut file.unix_time_columns)?;
+            let names =
+                infer_datetime_types(&chunk.rows.attributes, &self.partitions.undated_columns, &mut types);
+            self.inferred_datetime_names.extend(names);
+            check_numeric_datetimes(&chunk, &types, &self.types, &mut self.unix_time_columns)?;
             self.new_attributes.check_chunk(
                 &chunk,
                 &file.header_names,
@@ -244,6 +249,7 @@ impl PartBuilder {
         let Some(schema) = &self.schema else { return Ok(None) };
         self.options.check_named_columns(&self.column_names)?;
         let names = self.column_names.iter().map(|name| self.options.get_attribute_name(name).to_owned());
+        let names = names.filter(|name| !self.inferred_datetime_names.contains(name));
         self.types.check_flags_applied(schema, &names.collect())?;
         let row_count = self.identified_row_count;
         let id_notice = match self.distinct_ids.and_then(DistinctIdCounter::count_ids) {

@@ -46,8 +46,8 @@ static LOCAL_DATE: LazyLock<Regex> = LazyLock::new(|| {
         format!(r"({day} {month}|{month} {day}) {long_year}|{long_year} {month} {day}"),
         // The Buddhist calendar of Thailand, and the eras of Japan and Taiwan.
         format!(r"{day}/{month}/25\d\d|\p{{Han}}{{2}}(\d{{1,3}}|元)年{month}月{day}日"),
-        // A month, and a week of ISO 8601.
-        format!(r"{english_month}[-/ ]{long_year}|{long_year}-W[0-5]\d(-[1-7])?"),
+        // A week of ISO 8601.
+        format!(r"{long_year}-W[0-5]\d(-[1-7])?"),
         // EXIF, the basic form of ISO 8601, PDF, and the JSON of .NET.
         format!(r"{long_year}:[01]\d:[0-3]\d"),
         format!(r"{long_year}[01]\d[0-3]\d(T\d{{4}}| \d\d:\d\d)[\d:.]*(Z|[-+][\d:]+)?"),
@@ -66,7 +66,7 @@ static LOCAL_DATE: LazyLock<Regex> = LazyLock::new(|| {
     let time = r"([T:]|,? +| at )\d\d?([:.]?\d\d| ?[ap]m)";
     let worded_time = r",? +(([-–@]|\p{L}{1,3}\.?|a las) +|\p{Han}{2})?\d\d?[:.h時时]\d\d";
     let pattern = format!(
-        r"(?i)^(\d\d?:[\d:]+( ?[ap]m)?,? +)?(\p{{L}}{{2,10}},? +)?({})( ?г\.| r\.)?(({time}|{worded_time}).{{0,80}})?$",
+        r"(?i)^(\d\d?:[\d:]+( ?[ap]m)?,? +)?(\p{{L}}{{2,10}},? +)?({})( ?г\.| r\.)?(({time}|{worded_time}).{{0,80}})?$|^{english_month}[-/ ]{long_year}$",
         dates.join("|")
     );
     Regex::new(&pattern).expect("the pattern is valid")
@@ -86,8 +86,7 @@ struct TextCounts {
     dates: TextCount,
     /// The values that are neither dates nor placeholders.
     others: TextCount,
-    /// The first value that is no date.
-    first_undated_text: Option<String>,
+    first_placeholder: Option<String>,
     /// The CSV cells that look like lists, and the others that are not empty.
     lists: TextCount,
     scalars: TextCount,
@@ -119,20 +118,34 @@ impl TextCounts {
 }
 
 /// Adds to `types` the attributes of `rows` that it lacks and that hold only ISO 8601 or SQL times. As a string,
-/// `2020-01-01` would precede the operand `2020-01-01T00:00:00`.
-pub fn infer_datetime_types(rows: &[Attributes], types: &mut SchemaUpdate) {
+/// `2020-01-01` would precede the operand `2020-01-01T00:00:00`. Returns their names. `undated_names` have other values elsewhere.
+pub fn infer_datetime_types(
+    rows: &[Attributes],
+    undated_names: &ColumnNames,
+    types: &mut SchemaUpdate,
+) -> ColumnNames {
+    let mut inferred_names = ColumnNames::new();
     let names = rows.iter().flat_map(|row| row.iter().map(|(name, _)| name));
     let untyped_names = BTreeSet::from_iter(names.filter(|name| !types.attributes.contains_key(*name)));
-    for name in untyped_names {
+    for name in untyped_names.into_iter().filter(|name| !undated_names.contains(*name)) {
         let mut values = rows.iter().filter_map(|row| row.get(name));
-        let is_time = |value: &Value| matches!(value, Value::Text(text) if ISO_TIME.is_match(text));
+        let is_time = |value: &Value| matches!(value, Value::Text(text) if is_iso_time(text));
+        // A code such as 4010-01-02 has no usual year. 0001 and 9999 are the limits of databases.
+        let has_usual_year = |text: &str| matches!(text[..4].parse(), Ok(1 | 1600..2200 | 9999));
         if values.clone().flat_map(Value::get_elements).all(is_time)
+            && values.clone().flat_map(Value::list_strings).any(has_usual_year)
             && let Some(value) = values.find(|value| !value.get_elements().is_empty())
         {
             let attribute_type = AttributeType { scalar: ScalarType::Datetime, is_array: value.is_array() };
             types.attributes.insert(name.to_owned(), attribute_type.into());
+            inferred_names.insert(name.to_owned());
         }
     }
+    inferred_names
+}
+
+pub fn is_iso_time(text: &str) -> bool {
+    text.is_ascii() && ISO_TIME.is_match(text)
 }
 
 impl NewAttributes {
@@ -258,7 +271,8 @@ fn check_list_texts(chunk: &Chunk, name: &str, counts: &mut TextCounts) -> anyho
     let has_mostly_lists = counts.lists.distinct_texts.len() >= scalar_count;
     let has_strings = |text| parse_literal(text).is_some_and(|list| list.list_strings().next().is_some());
     let Some((index, text)) = lists.into_iter().find(|(_, text)| {
-        scalar_count == 0
+        // One element in square brackets is also a label, such as `[REDACTED]`.
+        (scalar_count == 0 && text.starts_with('{'))
             || (has_mostly_lists && text.contains(','))
             || (scalar_count < MAX_DISTINCT_TEXT_COUNT && has_strings(text))
     }) else {
@@ -291,18 +305,20 @@ fn check_date_texts(
             {
                 counts.dates.add_text(text);
                 first_local_date.get_or_insert((index, text));
+            } else if text.is_empty() || is_zero_date(text) || is_placeholder(text) {
+                counts.first_placeholder.get_or_insert_with(|| get_excerpt(text).to_owned());
             } else {
-                counts.first_undated_text.get_or_insert_with(|| get_excerpt(text).to_owned());
-                if !text.is_empty() && !is_zero_date(text) && !is_placeholder(text) {
-                    counts.others.add_text(get_excerpt(text));
-                }
+                counts.others.add_text(get_excerpt(text));
             }
         }
     }
     if counts.dates.value_count == 0 || !counts.has_mostly_dates() {
         return Ok(());
     }
-    match (first_local_date, &counts.first_undated_text) {
+    // A word stands for a missing date only among more distinct dates.
+    let words = &counts.others.distinct_texts;
+    let word = words.first().filter(|_| counts.dates.distinct_texts.len() > words.len());
+    match (first_local_date, counts.first_placeholder.as_ref().or(word)) {
         (Some((index, text)), _) => bail!(
             "{}: column {name:?} has dates such as {:?}, which filters would compare as text; pass --schema \
              '{{{name:?}: \"datetime\"}}' and a --datetime-format such as %m/%d/%Y, or declare the type \"string\"",

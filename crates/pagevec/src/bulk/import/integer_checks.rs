@@ -16,7 +16,7 @@ const NUMERIC_DATETIME_LENGTH: usize = 12;
 /// Fewer components, as in `[0,5,0,25]`, are also an ordinary vector of integers.
 const MIN_FRACTION_COUNT: usize = 3;
 
-/// The `datetime` attributes of one file whose numbers have shown that they are Unix times.
+/// The `datetime` attributes of an import whose numbers have shown that they are Unix times.
 pub type UnixTimeColumns = BTreeSet<String>;
 
 /// Fails if all numbers of a `datetime` attribute so far have the digits of a date and a time, and no flag has a form for them.

@@ -24,7 +24,7 @@ static BRACKETED_LIST: LazyLock<Regex> = LazyLock::new(|| {
     let notations = [
         r#"\[([^\[\]]*|['"\[].*)\]"#,
         r#"\{("[^"]*"|'[^']*'|([^"'{},:]|:[^\s"'{},])*)(,.*)?\}"#,
-        r"\('.*',?\)|\(-?[\d.]+(, -?[\d.]+)+\)",
+        r"\('.*',?\)|\(\d+(, \d+)+\)",
         r#"c\((".*"|-?[\d.]+(, -?[\d.]+)+)\)"#,
     ];
     compile_pattern(&format!("(?s)^({})$", notations.join("|")))

@@ -7,6 +7,7 @@ use anyhow::Context;
 use pagevec_index::{ScalarType, SchemaUpdate};
 use percent_encoding::percent_decode_str;
 
+use super::column_checks::is_iso_time;
 use super::text_types::{parse_literal, parse_scalar};
 use crate::bulk::formats::{Chunk, ColumnNames, ColumnRole, ReadOptions};
 use crate::bulk::input::InputFile;
@@ -20,6 +21,8 @@ pub struct Partitions {
     values_by_path: BTreeMap<Arc<str>, BTreeMap<String, String>>,
     /// The columns with a value that is not an integer in its usual form. `007` is a string.
     text_columns: ColumnNames,
+    /// The columns with a value that is no ISO 8601 date or time.
+    pub undated_columns: ColumnNames,
     pub column_names: ColumnNames,
 }
 
@@ -70,6 +73,9 @@ impl Partitions {
             if text != NULL_PARTITION && !is_stored(&name) {
                 if !text.parse().is_ok_and(|number: i64| number.to_string() == text) {
                     self.text_columns.insert(name.clone());
+                }
+                if !is_iso_time(&text) {
+                    self.undated_columns.insert(name.clone());
                 }
                 self.values_by_path.entry(path.clone()).or_default().insert(name, text);
             }

@@ -74,6 +74,10 @@ pub fn convert_texts(
         if chunk.is_untyped && may_be_misread {
             let usage = point_usages.entry(name.clone()).or_default();
             usage.has_integer |= known_type.is_some_and(|known| known.scalar != ScalarType::Float);
+            // An earlier file or the namespace shows that the column has fractions.
+            usage.has_fraction |= !chunk.may_have_decimal_comma
+                && usage.first_grouped.is_none()
+                && known_type.is_some_and(|known| known.scalar == ScalarType::Float);
             check_points(chunk, &name, usage)?;
             check_decimal_digits(chunk, &name)?;
         }

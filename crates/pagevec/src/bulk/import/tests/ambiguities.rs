@@ -194,6 +194,38 @@ async fn every_column_of_iso_times_becomes_a_datetime() {
 }
 
 #[tokio::test]
+async fn values_that_only_resemble_dates_or_lists_stay_strings() {
+    for cells in [
+        &["Invoice March 2020", "Minutes June 2019", "Budget"][..],
+        &["4010-01-02", "5020-10-05"],
+        &["Budget", "2020-01-02"],
+        &["(40.7, -74.0)"],
+    ] {
+        let expected = cells.iter().enumerate().map(|(id, cell)| json!({"id": id, "a": cell}));
+        assert_rows(&[create_column_file(cells)], "", expected.collect()).await;
+    }
+    let names = ["2020-01-02", "Inbox", "Sent"];
+    let files = names.map(|name| create_file(&format!("a={name}/0.csv"), "vector\n[1]\n"));
+    assert_eq!(read_one_chunk(&files, json!({})).await, Ok(json!(names.map(|name| json!({"a": name})))));
+    let files = [create_parquet_file(StringArray::from(vec!["-"])), create_column_file(&["[REDACTED]"])];
+    let mut schema = Schema::new(1, pagevec_index::Metric::Cosine, pagevec_index::IdType::Integer);
+    schema.attributes.insert("a".into(), pagevec_index::ScalarType::Text.into());
+    let (options, types) = (ReadOptions::default(), TypeOptions::default());
+    let stream = read_parts(files.to_vec(), &options, &types, Some(schema), 1 << 20, 2).await.unwrap();
+    assert_eq!(stream.parts.try_collect::<Vec<_>>().await.unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn an_earlier_file_shows_the_notation_of_a_column() {
+    let files = [create_column_file(&["0.25"]), create_file("b.csv", "vector,a\n[1],1.125\n[1],2\n")];
+    assert_eq!(read_one_chunk(&files, json!({})).await, Ok(json!([{"a": 0.25}, {"a": 1.125}, {"a": 2.0}])));
+    let files = [946_684_800_000i64, 950_227_200_000]
+        .map(|ms| create_file(&format!("{ms}.jsonl"), &json!({"vector": [1], "a": ms}).to_string()));
+    let rows = read_one_chunk(&files, json!({"a": "datetime"})).await.unwrap();
+    assert_eq!(rows[1]["a"], "2000-02-11T00:00:00.000Z");
+}
+
+#[tokio::test]
 async fn iso_dates_beside_a_placeholder_are_refused() {
     for placeholder in ["0000-00-00", "00/00/0000", "#N/A", "-", "NULL", r"\N", "open"] {
         let expected = format!("{placeholder:?}");
@@ -202,8 +234,10 @@ async fn iso_dates_beside_a_placeholder_are_refused() {
             assert_refused(&files, "", &expected).await;
             assert_eq!(read_one_chunk(&files, json!({"a": "string"})).await.unwrap()[0]["a"], cells[0]);
         }
-        let files =
-            [create_parquet_file(StringArray::from(vec!["2015-12-31"])), create_column_file(&[placeholder])];
+        let files = [
+            create_parquet_file(StringArray::from(vec!["2015-12-31"])),
+            create_column_file(&["2016-01-01", placeholder]),
+        ];
         assert_refused(&files, "", "range filters would match like a date").await;
     }
     assert_refused(&create_rows_file(&[r#""a":"""#, r#""a":"2015-12-31""#]), "", r#"beside """#).await;

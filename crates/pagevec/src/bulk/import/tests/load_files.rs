@@ -107,7 +107,7 @@ async fn a_date_with_no_reading_or_with_two_is_refused() {
         ),
         ("01/31/2019", DATE_SCHEMA, "see --schema and --datetime-format"),
         ("01/31/2019", "--datetime-format=%m/%d/%Y", r#"column "sent" has dates"#),
-        ("pending", "--datetime-format=%m/%d/%Y", "applies to no attribute"),
+        ("2019-01-31", "--datetime-format=%m/%d/%Y", "applies to no attribute"),
     ] {
         assert_refused(&create_file("rows.csv", format!("vector,sent\n[1],{date}\n")), flags, expected).await;
     }
