@@ -17,5 +17,6 @@ at 49% of the capacity, and 272 at 62%, but 1,200 to 7,900 from 67% on. The gain
 **Second partial fix.** In a trace of steady growth, the reloaded segments belonged to runs that a concurrent job had just replaced. Now each `Prepare` names the candidates that have ended, whose pages
 had kept their protection for 300 s. A job takes more of the four trial permits the more it replaces, and the running compactions replace at most the spare memory and a sixteenth of the fleet.
 The test then had 62 loads at 49% of the capacity and 186 at 62%. It was not run further.
+A model reviewer read that a key conversion could use up that allowance, and delay a purge until its end. One compaction now runs beside it, which no test shows.
 
 **Test.** `growth_to_the_capacity_loads_each_segment_a_few_times` is expected to fail.

@@ -9,8 +9,10 @@ But after an attempt with an unknown outcome, it repeated the commit on every tr
 
 The first guess was the change for full nodes, which the same build had. The store trace showed the committer selecting the imported rows about once a second.
 
-**Fix.** That refusal ends the term after an undecided attempt, as a permanent one does. The next term fences the attempt, and flushes.
+A model reviewer of the first fix found the same loop for `VersionRetired`, which an import gets if another was committed after its base.
+
+**Fix.** Both refusals end the term after an undecided attempt, as a permanent one does. The next term fences the attempt, and flushes.
 
 **Cost.** The running compactions of the namespace start again. The import continues from its checkpoints.
 
-**Test.** `undecided_publication_that_needs_a_flush_does_not_block_it`.
+**Tests.** `undecided_publication_that_needs_a_flush_does_not_block_it`, `undecided_publication_that_needs_a_newer_base_gets_one`.

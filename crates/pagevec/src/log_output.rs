@@ -102,6 +102,7 @@ pub fn drain_bytes(output: &mut impl Write, bytes: &mut &[u8]) -> io::Result<()>
         match output.write(bytes) {
             Ok(0) => return Err(ErrorKind::WriteZero.into()),
             Ok(byte_count) => *bytes = &bytes[byte_count..],
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) if error.kind() == ErrorKind::WouldBlock => std::thread::sleep(FULL_STREAM_DELAY),
             Err(error) => return Err(error),
         }

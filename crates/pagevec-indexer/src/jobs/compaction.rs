@@ -104,7 +104,12 @@ impl MaintenanceJob for CompactionJob {
         prioritize_descendants(&mut batches, &index.manifest, &busy_ids);
         batches.truncate(free_count);
         if budget.has_nodes {
-            limit_replaced_bytes(&mut batches, &index.manifest, &locks.borrow(), budget.replaceable_bytes);
+            self.limit_replaced_bytes(
+                &mut batches,
+                &index.manifest,
+                &locks.borrow(),
+                budget.replaceable_bytes,
+            );
         }
         for batch in batches {
             start_batch(launcher, batch, false);
@@ -120,24 +125,29 @@ impl MaintenanceJob for CompactionJob {
     }
 }
 
-/// The query nodes hold a run and its replacement during a publication. Keeps those of `batches` whose inputs have at
-/// most `max_bytes` together with those of the running jobs, and one job each for the root and for its descendants.
-fn limit_replaced_bytes(
-    batches: &mut Vec<Vec<Compaction>>,
-    manifest: &Manifest,
-    locks: &RunLocks,
-    max_bytes: u64,
-) {
-    let locked_runs = manifest.runs.iter().filter(|run| locks.is_locked(run.id));
-    let mut replaced_bytes: u64 = locked_runs.clone().map(|run| run.info.memory_bytes).sum();
-    let mut has_descendant_job = locked_runs.clone().any(|run| !run.region.is_empty());
-    batches.retain(|batch| {
-        // A rejected batch counts too, so that smaller ones do not overtake it.
-        replaced_bytes += list_input_runs(batch, manifest).map(|run| run.info.memory_bytes).sum::<u64>();
-        batch[0].region.is_empty()
-            || !std::mem::replace(&mut has_descendant_job, true)
-            || replaced_bytes <= max_bytes
-    });
+impl CompactionJob {
+    /// The query nodes hold a run and its replacement during a publication. Keeps those of `batches` whose inputs have at
+    /// most `max_bytes` together with those of the running jobs, and one job each for the root and for its descendants.
+    /// A conversion is not that job, since a purge would wait for all its batches.
+    fn limit_replaced_bytes(
+        &self,
+        batches: &mut Vec<Vec<Compaction>>,
+        manifest: &Manifest,
+        locks: &RunLocks,
+        max_bytes: u64,
+    ) {
+        let mut inputs = manifest.runs.iter().filter_map(|run| Some((run, locks.find_job_number(run.id)?)));
+        let mut replaced_bytes: u64 = inputs.clone().map(|(run, _)| run.info.memory_bytes).sum();
+        let mut has_descendant_job =
+            inputs.any(|(run, number)| !run.region.is_empty() && Some(number) != self.key_conversion_number);
+        batches.retain(|batch| {
+            // A rejected batch counts too, so that smaller ones do not overtake it.
+            replaced_bytes += list_input_runs(batch, manifest).map(|run| run.info.memory_bytes).sum::<u64>();
+            batch[0].region.is_empty()
+                || !std::mem::replace(&mut has_descendant_job, true)
+                || replaced_bytes <= max_bytes
+        });
+    }
 }
 
 /// Locks the inputs of `batch` and starts its job, whose number it returns. It returns `None` after a concurrent

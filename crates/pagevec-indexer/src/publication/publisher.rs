@@ -269,9 +269,11 @@ impl Publisher {
                 Ok(head) if head.get_manifest_id() == Some(change.index.manifest_id) => {
                     return Ok(head.publications.back().map_or(head.version, |last| last.version));
                 }
-                // Only a flush ends a backlog, and it waits for the lock that the caller holds.
-                Ok(_) if error.is_transient() && error.code != ErrorCode::WriteBacklog => {}
-                Ok(_) if error.code == ErrorCode::OutcomeUnknown => {}
+                // These last until a flush or for this base, and the caller holds the lock.
+                Ok(_) if matches!(error.code, ErrorCode::WriteBacklog | ErrorCode::VersionRetired) => {
+                    return Err(Error::new(ErrorCode::OutcomeUnknown, error.message));
+                }
+                Ok(_) if error.is_transient() || error.code == ErrorCode::OutcomeUnknown => {}
                 Err(read_error) if read_error.is_transient() => {}
                 _ => return Err(Error::new(ErrorCode::OutcomeUnknown, error.message)),
             }

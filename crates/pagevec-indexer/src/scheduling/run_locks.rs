@@ -45,7 +45,15 @@ impl RunLocks {
 
     /// Returns whether no new compaction may read `run_id`.
     pub fn is_locked(&self, run_id: ArtifactId) -> bool {
-        self.is_frozen(run_id) || self.compactions.values().any(|inputs| inputs.run_ids.contains(&run_id))
+        self.is_frozen(run_id) || self.find_job_number(run_id).is_some()
+    }
+
+    /// Returns the job that has locked `run_id` as an input.
+    pub fn find_job_number(&self, run_id: ArtifactId) -> Option<u32> {
+        self.compactions
+            .iter()
+            .find(|(_, inputs)| inputs.run_ids.contains(&run_id))
+            .map(|(&number, _)| number)
     }
 
     /// Reserves `run_ids` of the manifest `manifest_id`. Returns false if one is locked, or if another manifest was

@@ -49,6 +49,7 @@ impl ImportReconciler {
         let Operation::Control(Control::Publish(change)) = operation else { return Ok(write) };
         let commit = change.import_id.and_then(|id| find_import_commit(head, id).ok());
         let Some(commit) = commit.filter(|_| !head.log.is_empty()) else { return Ok(write) };
+        self.store.get_environment().count_event_if(true, "import publication beside a log");
         let snapshot = self.version_cache.load_version(namespace, head.clone()).await?;
         let open_artifacts = |priority| Artifacts::new(&self.store, &namespace.name, priority);
         let entries = LaterEntries::new(&snapshot, commit);
@@ -88,7 +89,6 @@ impl ImportReconciler {
             let is_hidden = exclude_deleted(Filter::id_in(matched_ids), &write.deletes);
             let match_count = select_imported_rows(&is_hidden, SelectMode::Count).await?.count;
             let create_backlog_error = || {
-                self.store.get_environment().count_event_if(true, "import hidden by the log");
                 let message =
                     format!("the unindexed matches of delete filters hide {match_count} imported rows");
                 Error::new(ErrorCode::WriteBacklog, message)

@@ -337,6 +337,24 @@ fn delete_filters_of_any_size_during_the_publication_do_not_repeat_it() {
     });
 }
 
+/// Continues the `publication` of an import, and kills `committer` before it can send its refusal.
+async fn lose_publication_reply(simulation: &Arc<Simulation>, committer: usize, publication: impl Sized) {
+    let observer = simulation.clone();
+    let head_read = simulation.intercept(move |node, _, key| {
+        node == committer
+            && key.starts_with("heads/")
+            && observer.get_event_count("import publication beside a log") > 0
+    });
+    drop(publication);
+    let _head_read = head_read.await;
+    simulation.kill_node(committer);
+    let is_undecided = || simulation.get_event_count("undecided publication") > 0;
+    simulation.wait_until("the outcome is unknown", is_undecided).await;
+    simulation.restart_node(committer);
+    simulation.set_store_faults(StoreFaults::default());
+    simulation.wait_until_ready().await;
+}
+
 #[test]
 fn undecided_publication_that_needs_a_flush_does_not_block_it() {
     let mut topology = create_topology();
@@ -351,21 +369,26 @@ fn undecided_publication_that_needs_a_flush_does_not_block_it() {
         // The log then hides six imported rows that no filter matches.
         delete_group(&simulation, 1).await;
         delete_group(&simulation, 2).await;
-        // The committer reads the head before it sends its refusal.
-        let observer = simulation.clone();
-        let head_read = simulation.intercept(move |node, _, key| {
-            node == committer
-                && key.starts_with("heads/")
-                && observer.get_event_count("import hidden by the log") > 0
-        });
-        drop(publication);
-        let _head_read = head_read.await;
-        simulation.kill_node(committer);
-        let is_undecided = || simulation.get_event_count("undecided publication") > 0;
-        simulation.wait_until("the outcome is unknown", is_undecided).await;
-        simulation.restart_node(committer);
-        simulation.set_store_faults(StoreFaults::default());
-        simulation.wait_until_ready().await;
+        lose_publication_reply(&simulation, committer, publication).await;
+        assert_final_rows(&simulation, &expected).await;
+    });
+}
+
+#[test]
+fn undecided_publication_that_needs_a_newer_base_gets_one() {
+    run_scenario(create_topology(), async |simulation| {
+        let committer = crate::find_committer(&simulation).await;
+        let (mut expected, second_rows) =
+            (generate_rows(&simulation, 0..20, 4), generate_rows(&simulation, 30..40, 4));
+        let first_id = upload_import(&simulation, &[&expected]).await;
+        let second_id = upload_import(&simulation, &[&second_rows]).await;
+        let publication = stop_import_publication(&simulation, first_id).await;
+        fail_flushes(&simulation);
+        // The leader has not compared the ids of the two imports, and this write could hide a conflict.
+        commit_without_replacing(&simulation, second_id).await;
+        expected.extend(second_rows);
+        expected.extend(write_rows(&simulation, 50..52, 4).await);
+        lose_publication_reply(&simulation, committer, publication).await;
         assert_final_rows(&simulation, &expected).await;
     });
 }
