@@ -137,7 +137,6 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Placement of segments: by hash or by locality](placement.md)
 - [One placement table, changed by a background job](placement-table.md)
 - [Shards: placing segments by locality](shards.md)
-- [Growth on full nodes](growth-on-full-nodes.md)
 - [Loading segments beside queries](paced-loads.md)
 - [A load that hung, and retries that repeated their failure](hanging-loads.md)
 - [Slowness moves no data](slowness.md), partly superseded by [queue-detection.md](queue-detection.md)

@@ -56,7 +56,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> anyhow::Result<()> {
         warn_of_unpublished_imports(
             name,
             import_ids,
-            "repeat them, and then the writes and deletes that followed",
+            "if this command restores the namespace, repeat them, and then the writes and deletes that followed",
         );
     }
     for name in &namespaces {
