@@ -9,7 +9,8 @@
 
 **Fix.** A backup adds them to the `skipped_versions` of its history, which its restore keeps. The earlier backup then has another history, so its restore fails until the namespace is deleted.
 
-**Cost.** The restored namespace cannot be backed up to the destination of the undone version. Backups of 0.3.0 lack the record.
+**Cost.** The restored namespace cannot be backed up to a destination whose last backup lies between the snapshot and its restore. A model tester of the fix showed that also for one with exactly the snapshot's rows.
+The ranges would need a field of their own in the head. The fix stays, because that refusal is loud and the false success was not. Backups of 0.3.0 lack the record.
 After `--undo-deletion`, the repeated key of a snapshot or a purge of an undone version gets `write_discarded`.
 
 **Test.** `the_restore_of_a_rolled_back_namespace_is_no_successor_of_the_undone_backup`.

@@ -11,6 +11,7 @@
 A check without a listing reads the last byte.
 
 **Open.** No reference has the length of a delete bitmap, a splitter, a validation set, an archive or an object of an import. Those are noticed only if they are empty, and no other damage is.
+A truncated manifest or pinned head fails the recovery as corrupt, until the operator deletes it.
 
 **Cost.** A truncated part of a run with several is named by a pattern for all of them. A check of a namespace with such a run takes a listing, however small it is.
 
