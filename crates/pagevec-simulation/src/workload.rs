@@ -400,10 +400,22 @@ impl Simulation {
             }
             self.assert_mirror_is_filled(name);
         }
+        self.sleep_past_rebalancing(Duration::from_secs(5)).await;
+        let mut request_count = self.count_data_requests();
+        // After the loss of a node, the rebalancing is due only minutes later.
+        if self.sleep_past_rebalancing(IDLE_DURATION).await {
+            request_count = self.count_data_requests();
+            sleep(IDLE_DURATION).await;
+        }
+        assert_eq!(self.count_data_requests(), request_count, "idle namespaces caused store requests");
+    }
+
+    /// Sleeps for `duration`. If a rebalancing for a change of the fleet has begun meanwhile, waits for its end and returns true.
+    async fn sleep_past_rebalancing(&self, duration: Duration) -> bool {
         let get_fleet_hash = |name| Some(self.get_head(name).index.as_ref()?.placement?.goal?.fleet_hash);
         let settled_states = NAMES.map(|name| (self.get_head(name).version, get_fleet_hash(name)));
-        sleep(Duration::from_secs(5)).await;
-        // A rebalancing for the last change of the fleet can begin after a namespace has settled.
+        sleep(duration).await;
+        let mut has_rebalanced = false;
         for (name, (version, fleet_hash)) in NAMES.into_iter().zip(settled_states) {
             let is_new_placement = |publication: &pagevec_catalog::Publication| {
                 publication.version > version
@@ -415,10 +427,9 @@ impl Simulation {
                 self.wait_until_settled(name).await;
                 self.assert_no_garbage(name);
                 sleep(Duration::from_secs(5)).await;
+                has_rebalanced = true;
             }
         }
-        let request_count = self.count_data_requests();
-        sleep(IDLE_DURATION).await;
-        assert_eq!(self.count_data_requests(), request_count, "idle namespaces caused store requests");
+        has_rebalanced
     }
 }
