@@ -347,10 +347,14 @@ async fn lose_publication_reply(simulation: &Arc<Simulation>, committer: usize, 
     });
     drop(publication);
     let _head_read = head_read.await;
+    let get_term = || simulation.get_head(NAME).find_maintenance_job();
+    let term = get_term();
     simulation.kill_node(committer);
     let is_undecided = || simulation.get_event_count("undecided publication") > 0;
     simulation.wait_until("the outcome is unknown", is_undecided).await;
     simulation.restart_node(committer);
+    simulation.wait_until("a refusal has ended the term", || get_term() != term).await;
+    assert!(simulation.get_head(NAME).finished_imports.is_empty());
     simulation.set_store_faults(StoreFaults::default());
     simulation.wait_until_ready().await;
 }

@@ -239,9 +239,15 @@ async fn iso_dates_beside_a_placeholder_are_refused() {
             create_column_file(&["2016-01-01", placeholder]),
         ];
         assert_refused(&files, "", "range filters would match like a date").await;
-        // One date beside one word is an ordinary text column.
-        if placeholder != "open" {
-            assert_refused(&[create_column_file(&["2015-12-31", placeholder])], "", &expected).await;
+        let files = [create_column_file(&["2015-12-31", placeholder])];
+        if placeholder == "open" {
+            // One date beside one word is an ordinary text column.
+            assert_eq!(
+                read_one_chunk(&files, json!({})).await,
+                Ok(json!([{"a": "2015-12-31"}, {"a": "open"}]))
+            );
+        } else {
+            assert_refused(&files, "", &expected).await;
             let files = [
                 create_parquet_file(StringArray::from(vec!["2015-12-31"])),
                 create_column_file(&[placeholder]),
