@@ -10,6 +10,7 @@
 **Fix.** A select has a limit on the bytes of its reply, at first that of a stage. Whoever builds or merges a larger reply, on the coordinator or an owner, drops it and reports its size.
 The query then doubles the limit, reserves it, and scans again in smaller stages. It gets 400 once a reply needs more than the memory of a request. The selects of `limit.per` and of returned
 columns had the same mistake, and now stop at that size. Sharing equal keys was rejected, because the reply of an owner would still expand in its message.
+The first version also refused library callers whose `ReadQuota` has no limit, which `reads_with_ids_in_pages_equal_the_model` showed.
 
 **Cost.** A reply above a sixteenth of the memory of a request takes up to three more scans, and up to five in a multi-query. The limit applies to each owner's reply, so their sum on the coordinator can briefly exceed it.
 

@@ -56,6 +56,10 @@ impl ReadQuota {
         Self(Some(Arc::new(Mutex::new(account))))
     }
 
+    pub(super) fn has_limit(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// Records that the query retains `byte_count` more bytes. The error fails the query.
     pub(super) fn charge_bytes(&self, byte_count: usize) -> Result<()> {
         let Some(mut account) = self.0.as_ref().map(|account| account.lock()) else { return Ok(()) };

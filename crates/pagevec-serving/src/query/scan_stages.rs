@@ -67,11 +67,12 @@ impl<'a> ScanStages<'a> {
     }
 
     /// Doubles the limit that a reply of `size` has exceeded, and raises `charge` to it. Fails if that reply needs more
-    /// than the largest reservation.
+    /// than the largest reservation, unless the quota has no limit.
     pub async fn raise_reply_limit(&mut self, size: ReplySize, charge: &mut CandidateCharge) -> Result<()> {
-        let max_limit_bytes = self.max_reservation_bytes / ENTRY_COPY_COUNT;
+        let max_bytes = if self.reads.quota.has_limit() { self.max_reservation_bytes } else { usize::MAX };
+        let max_limit_bytes = max_bytes / ENTRY_COPY_COUNT;
         if size.byte_count > max_limit_bytes {
-            return Err(create_size_error(ENTRY_COPY_COUNT * size.byte_count, self.max_reservation_bytes));
+            return Err(create_size_error(ENTRY_COPY_COUNT * size.byte_count, max_bytes));
         }
         self.reply_limit_bytes = (2 * self.reply_limit_bytes).max(size.byte_count).min(max_limit_bytes);
         self.initial_entry_bytes = self.initial_entry_bytes.max(size.byte_count / size.entry_count.max(1));
