@@ -40,7 +40,7 @@ Recall, reads and codes were equal in the three runs.
 
 Only for `date-10%` is the CPU range entirely below that of 0.2.0. That case scans 58% fewer codes, for 0.003 less recall. The CPU ranges of the unfiltered load overlap in both series.
 
-The figures for real rows in the docs are from `d2043c11`, on a machine of 32 vCPUs with a load average of 50 to 130. Short questions scanned 60,900 codes after one import and 92,400 after another;
+The figures for real rows in `git show 56aeb7e0:docs/performance.md` are from `d2043c11`, on a machine of 32 vCPUs with a load average of 50 to 130. Short questions scanned 60,900 codes after one import and 92,400 after another;
 the cause was not determined. A first comparison with LanceDB over HTTP was stopped early, after both systems had missed the p99 limit at about 400 queries/s. The comparison needs an idle machine:
 the last one there is in `git show 3e8d3a9:docs/performance.md`.
 
