@@ -196,6 +196,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [The baseline, and measuring on a shared machine](baseline.md)
 - [Comparisons between releases](release-comparison.md)
 - [The cost of the bug fixes in 0.4.0](cost-of-the-bug-fixes.md)
+- [The check of release 0.4.0](release-check.md)
 - [Faults at peak load](faults.md)
 - [What broke at 100 million rows](scale.md)
 - [Shards and spectral codes on a fleet, against 0.1.0](fleet-comparison.md)

@@ -10,7 +10,7 @@ Two thirds of that time were the cache misses of id lookups.
 **Fix.** A subquery that must build the bitmap of a large delete for paged ids runs on a compute thread. The lookups go in batches of 64, whose misses overlap.
 Building the bitmaps before the swap was rejected: a node of a hundred million rows would test every row for each large delete.
 
-**Open.** The script still fails: its p99 was 401 ms in one run, against a limit of 300. The first searches still wait for the id pages and the bitmaps. That run has no profile.
+**Open.** The script still fails: its p99 was 372 and 401 ms, against a limit of 300. The first searches still wait for the id pages and the bitmaps. Those runs have no profile.
 
 **Cost.** One handoff per such subquery.
 
